@@ -1,6 +1,7 @@
 """No guess about a CSV file or a partition's name changes a number: what could be read in two ways is refused."""
 
 from datetime import date, datetime
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -86,6 +87,8 @@ def test_a_later_batch_has_the_sign_of_the_first(cluster, tmp_path):
         (["id paid\n1 1.250,50\n", "id paid\n2 2.500\n"], "decimal"),
         (["rate paid\n0.5 0.5\n", "rate paid\n0,5 2.500\n"], "decimal"),
         (["id,paid\nA,1\n", "id,paid\nB,2\nC,3\nTotal,5\n"], "row of totals"),
+        (["id,paid\nA,1\n", "id,paid\nB,20\nC,30\n,50\n"], "row of totals"),
+        (["paid,id\n1,A\n", "paid,id\n20,B\n30,C\n50,Total\n"], "row of totals"),
         (["id,paid\nA,1\n", "id,paid\nB,5\nTotal,5\n"], "row of totals"),
         (["id paid\n1 12.5\n", "id paid\n1 1,2\n2 3.5\n"], "decimal"),
     ],
@@ -170,6 +173,11 @@ def test_a_date_format_of_digits_leaves_ids_alone(cluster, tmp_path):
         ["03.2024", "12.2023"],
         ["Q1 2024", "Q4 2023"],
         ["Fri Mar 01 2024", "Wed Feb 07 2024"],
+        ["Fri Aug 02 10:00:00 BST 2024", "Mon Jul 01 10:00:00 BST 2024"],
+        [f"{day} 2024 10:00:00 GMT+0100 (Central European Standard Time)" for day in ("Fri Feb 02", "Mon Jan 01")],
+        ["+00100.00", "-00900.00"],
+        ["000100.00", "000900.00-"],
+        ["-000050", "-000900"],
         ["₹25000", "₹900"],
         ["1,25,000", "9,00,000"],
         ["25000 SEK", "900 SEK"],
@@ -202,9 +210,55 @@ def test_amounts_as_people_type_them_can_be_grouped(cluster, tmp_path):
     assert rows(cluster, *write(tmp_path, column("12", "12.50", "7.5"), "SELECT count(DISTINCT x) FROM t")) == [(3,)]
 
 
-@pytest.mark.xfail(strict=True, reason="only a stream's first batch raises doubts about a type")
-def test_codes_that_first_differ_in_a_later_batch_are_not_merged(cluster, tmp_path):
-    run = cluster.submit(*stream(tmp_path, ["x\n401.9\n", "x\n250.1\n250.10\n"], "SELECT count(DISTINCT x) FROM t"))
+DISTINCT = "SELECT count(DISTINCT x) FROM t"
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "sql", "value"),
+    [
+        ("401.9", "250.1 250.10", DISTINCT, "250.10"),
+        ("401", "250 250.0", DISTINCT, "250.0"),
+        ("250.1", "250.10", DISTINCT, "250.10"),
+        ("12 12.50 7.5", "250.0 250.00", DISTINCT, "250.0"),
+        ("401.9", "250.1 250.10", "SELECT count(*) FROM t JOIN t u USING (x)", "250.10"),
+        ("401.9", "250.1 250.10", "SELECT DISTINCT x FROM (SELECT y AS x FROM t UNION ALL SELECT x FROM t)", "250.10"),
+        ("pending tbd", "9 100", "SELECT max(x) FROM t", "9"),
+        ("pending", "04/03/2024 01/12/2024", "SELECT max(x) FROM t", "04/03/2024"),
+    ],
+)
+def test_a_later_batch_raises_doubts_too(first, later, sql, value, cluster, tmp_path):
+    status = cluster.wait_for_phase(cluster.submit(*stream(tmp_path, with_x(first, later), sql)), "failed")
+    assert status["saved_version"] == 1 and f"`{value}` in `x`" in status["reason"]
+
+
+def with_x(*batches):
+    return ["y,x\n" + "".join(f"0.5,{value}\n" for value in batch.split()) for batch in batches]
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "sql", "want"),
+    [
+        ("12 12.50 7.5", "8 3.50 2.5", DISTINCT, [3, 3]),
+        ("12.55", "12.50 7.00", DISTINCT, [1, 2]),
+        ("12.55", "12.5 7.0", DISTINCT, [1, 2]),
+        ("12.5", "100 7.50", "SELECT count(*) FROM t WHERE x = 100", [0, 1]),
+        ("0.5", "2.5 2.50", "SELECT sum(x) FROM t WHERE x > 0.1", [0.5, 5]),
+        ("5 6", "5.0 -7.0", "SELECT sum(DISTINCT x) FROM t", [11, -2]),
+        ("pending", "9 100", DISTINCT, [1, 2]),
+        ("V70 E11", "250 4019", "SELECT max(x) FROM t", ["V70", "4019"]),
+        ("Ann Bob Cy Di Ed", "9 100", "SELECT max(x) FROM t", ["Ed", "9"]),
+        ("Ann", "Bob Cy 12 7", "SELECT max(x) FROM t", ["Ann", "Cy"]),
+    ],
+)
+def test_a_later_batch_that_changes_no_answer_goes_on(first, later, sql, want, cluster, tmp_path):
+    assert rows(cluster, *stream(tmp_path, with_x(first, later), sql)) == [(it,) for it in want]
+
+
+@pytest.mark.xfail(strict=True, reason="a later file is held against the first batch, and against no other")
+def test_codes_that_differ_only_between_later_files_are_not_merged(cluster, tmp_path):
+    workflow, data = stream(tmp_path, with_x("401.91", "250.1"), DISTINCT)
+    Path(data, "2/1.csv").write_text(*with_x("250.10"))
+    run = cluster.submit(workflow, data)
     has_failed = cluster.command("status", run, "--follow", check=False).returncode
     assert has_failed or rows_of(cluster, run) == [(1,), (2,)]
 
@@ -226,14 +280,16 @@ def test_a_stored_float_keeps_its_whole_number(declared, cluster, tmp_path):
     assert rows(cluster, *write(tmp_path, found, "SELECT x FROM t", {"columns": {"x": declared}})) == [(123456792,)]
 
 
-def refreshed(cluster, folder, before, after, sql):
-    """Starts a run whose second version reads the file `after`."""
+def refreshed(cluster, folder, before, after, sql, between=()):
+    """Starts a run whose last version reads the file `after`."""
     inputs = {"today": "{iteration}/", "t": {"path": "0.csv", "refresh": 1}}
-    for version, text in enumerate([before, after], 1):
+    for version, text in enumerate(texts := [before, *between, after], 1):
         found = files(text) | {f"{version}/a.csv": "n\n1\n", f"{version}/_SUCCESS": ""}
-        workflow = write(folder, found, sql, inputs=inputs, loop={"iterations": 2})
+        workflow = write(folder, found, sql, inputs=inputs, loop={"iterations": len(texts)})
         if version == 1:
-            cluster.wait_for_version(run := cluster.submit(*workflow), 1)
+            run = cluster.submit(*workflow)
+        if version < len(texts):
+            cluster.wait_for_version(run, version)
     return run
 
 
@@ -267,13 +323,35 @@ def test_a_refresh_that_would_change_a_meaning_pauses_the_run(before, after, wor
     cluster.command("cancel", run)
 
 
-@pytest.mark.xfail(strict=True, reason="a kept type is checked against the new type, and not against the values")
-def test_a_refreshed_value_that_the_kept_type_cannot_hold_pauses_the_run(cluster, tmp_path):
-    run = refreshed(cluster, tmp_path, "x\n1.5\n", "x\n9007199254740993\n", "SELECT x FROM t, today")
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("1.5", "9007199254740993"),
+        ("2024-01-01T10:00:00.1234567", "9999-12-31"),
+        ("2024-01-01T10:00:00.1234567", "9999-12-31T23:59:59"),
+    ],
+)
+def test_a_refreshed_value_that_the_kept_type_cannot_hold_pauses_the_run(before, after, cluster, tmp_path):
+    run = refreshed(cluster, tmp_path, *with_x(before, after), "SELECT x FROM t, today")
     wait_for("a stop", lambda: cluster.status(run)["phase"] in ("paused", "failed"))
     assert cluster.status(run)["phase"] == "paused"
     assert cluster.wait_for_pause(run, "other types")["saved_version"] == 1
     cluster.command("cancel", run)
+
+
+def test_numbers_that_take_the_place_of_words_are_not_ordered_as_text(cluster, tmp_path):
+    texts = with_x("pending tbd", "9 100")
+    assert rows_of(cluster, refreshed(cluster, tmp_path / "a", *texts, f"{DISTINCT}, today")) == [(2,), (2,)]
+    run = refreshed(cluster, tmp_path / "b", *texts, "SELECT max(x) FROM t, today")
+    assert cluster.wait_for_pause(run, "seems to hold numbers")["saved_version"] == 1
+    cluster.command("cancel", run)
+
+
+@pytest.mark.parametrize("nothing", ["", "#N/A"])
+def test_a_refresh_without_values_does_not_forget_a_type(nothing, cluster, tmp_path):
+    sql = "SELECT count(*) FROM t, today WHERE x || '' = '250.10'"
+    run = refreshed(cluster, tmp_path, *with_x("V70.0 E11.9", "250.10"), sql, between=with_x(nothing))
+    assert rows_of(cluster, run) == [(0,), (0,), (1,)]
 
 
 def test_a_fork_gives_a_mended_column_its_new_type(cluster, tmp_path):
@@ -303,19 +381,79 @@ def test_totals_that_a_filter_misses_are_refused(label, condition, cluster, tmp_
         assert rows(cluster, *write(tmp_path, found, sql)) == [(600,)]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only numbers after a label are added up, and a whole label counts for any column"
-)
+LOSSES = "id,loss,paid\nA,Partial,100\nB,Partial,500\nTotal,all,600\n"
+
+
 @pytest.mark.parametrize(
     ("text", "condition"),
     [
         ("paid,id\n100,A\n500,B\n600,Total\n", "true"),
-        ("id,loss,paid\nA,Partial,100\nB,Partial,500\nTotal,all,600\n", "loss <> 'Total'"),
+        ("paid,id\n600,A\n600,Total\n", "true"),
+        ("year,rate,paid,id\n2024,0.5,100,A\n2024,0.7,500,B\n2024,0.6,600,Total\n", "true"),
+        ("paid,id\n100,A\n200,A\n300,A Total\n300,B\n300,B Total\n", "true"),
+        (LOSSES, "loss <> 'Total'"),
+        (LOSSES, "loss NOT IN (SELECT 'Total')"),
     ],
-    ids=range(2),
+    ids=range(6),
 )
 def test_totals_are_refused_whichever_column_has_the_label(text, condition, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, {"t.csv": text}, f"{SUM} WHERE {condition}"))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 'Total' AS label, sum(paid) FROM t",
+        "SELECT coalesce(id, 'Total') AS id, sum(paid) FROM t GROUP BY 1",
+        f"{SUM} UNION ALL SELECT sum(paid) FROM u WHERE id <> 'Total'",
+    ],
+)
+def test_a_label_that_is_not_compared_with_its_column_excuses_nothing(sql, tmp_path):
+    found, inputs = {"t.csv": LOSSES, "u.csv": "id,paid\nA,1\n"}, {"t": "t.csv", "u": "u.csv"}
+    assert "row of totals" in refusal(*write(tmp_path, found, sql, inputs=inputs))
+
+
+@pytest.mark.parametrize(
+    ("text", "rest"),
+    [
+        (LOSSES.replace("all", "Total"), "WHERE loss <> 'Total'"),
+        (LOSSES, "WHERE id NOT IN (SELECT 'Total')"),
+        (LOSSES, "WHERE NOT EXISTS (SELECT 1 FROM (VALUES ('Total'), ('Sum')) v(label) WHERE label = id)"),
+        (LOSSES, "WHERE NOT starts_with(id, 'Total')"),
+        (LOSSES, "WHERE nullif(id, 'Total') IS NOT NULL"),
+        (LOSSES, "WHERE id !~ 'Total'"),
+        ("paid,id\n100,A\n500,B\n600,Total\n", "WHERE id <> 'Total'"),
+        ("id,paid,loss\n1,10,Partial\n2,20,Partial\n3,570,Total\n", ""),
+        ("id,paid,loss\n7,100,Glass\n8,200,Glass\n9,300,Total loss\n", ""),
+        ("id,paid,note\nA,100,x\nB,200,y\nC,300,\n", ""),
+        ("id,paid,days\n7,100,1\n8,200,5\n9,300,\n", ""),
+        ("id,paid,days\n1,100,1\n2,200,5\n3,300,\n", ""),
+        ("id,paid\nA,100\nB,150\n,350\n", ""),
+    ],
+    ids=range(13),
+)
+def test_totals_can_be_left_out_in_any_way_and_a_last_kind_is_none(text, rest, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, f"{SUM} {rest}")) == [(600,)]
+
+
+@pytest.mark.parametrize(
+    ("text", "condition"),
+    [
+        ("id,paid\nA,100\nB,500\n,600\n", "id IS NOT NULL"),
+        ("paid,id,day\n100,1,2024-01-01\n500,2,2024-01-02\n600,,\n", "day > DATE '2020-01-01'"),
+        ("id,rate,paid\n" + "".join(f"{n},0.{n + 1},{110 + 5 * n}\n" for n in range(5)) + ",0.3,600\n", "id >= 0"),
+        ("id,paid\nA,100\nB,500\nAll,600\n", "id <> 'All'"),
+    ],
+    ids=range(4),
+)
+def test_a_last_row_that_adds_up_needs_no_label(text, condition, cluster, tmp_path):
+    assert "row of totals" in refusal(*write(tmp_path, {"t.csv": text}, SUM))
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, f"{SUM} WHERE {condition}")) == [(600,)]
+
+
+def test_a_join_leaves_out_the_totals_of_both_sides(cluster, tmp_path):
+    sql, inputs = "SELECT sum(u.paid) FROM t JOIN u ON t.id = u.id WHERE t.id <> 'Total'", {"t": "t.csv", "u": "t.csv"}
+    assert rows(cluster, *write(tmp_path, {"t.csv": LOSSES}, sql, inputs=inputs)) == [(600,)]
 
 
 @pytest.mark.parametrize("rare", [1, 2, 500])

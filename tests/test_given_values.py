@@ -138,6 +138,41 @@ def test_every_time_that_table_writes_can_be_given_back(client, tmp_path, kind):
     assert fork_with(run, written, tmp_path).csv("state/s", 2) == written
 
 
+AWKWARD = ["a", "a, b", "", " c", "NULL", None, 'say "hi" \\', "[x", "{y: z}", "it's", "1:2", "k:", "two\nlines", "=1"]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([AWKWARD, [], None, [""], [None]]),
+        pa.array([[[0.1, None], [], None], [[float("-inf")]]]),
+        pa.array([[b"", b"\x00,"]]),
+        pa.array([{"at": NOON, "tags": AWKWARD, "inner": {"paid": Decimal("1.50")}}, {"at": None}, None]),
+        pa.array([[(it, it) for it in AWKWARD if it is not None], [("k", None)], [], None], pa.map_("str", "str")),
+        pa.array([[(NOON, [1, 2])]], pa.map_(pa.timestamp("us"), pa.list_(pa.int64()))),
+    ],
+    ids=range(6),
+)
+def test_every_nested_value_that_table_writes_can_be_given_back(client, tmp_path, values):
+    run = holding(client, values)
+    assert rows(fork_with(run, run.csv("state/s", 2), tmp_path).state("s")) == rows(run.state("s"))
+
+
+def test_a_nested_value_in_csv_can_be_edited_but_not_garbled(client, tmp_path):
+    run = holding(client, pa.array([{"low": 1, "tags": ["a", "b"]}]))
+    assert '"{low: 1, tags: [a, b]}"' in run.csv("state/s", 2)
+    fork = fork_with(run, 'v\n"{tags: [c,d e], low: 2}"\n', tmp_path)
+    assert rows(fork.state("s")) == [{"v": {"low": 2, "tags": ["c", "d e"]}}]
+    for text, words in {
+        "{low: 1}": "lack the field `tags`",
+        "{low: 1.5, tags: []}": "`1.5` is no value",
+        "{low: 1, tags: [a,,b]}": "is not written like",
+        "{low: 1, tags: [a}": "is not written like",
+    }.items():
+        with pytest.raises(baton.BatonError, match=words):
+            fork_with(run, f'v\n"{text}"\n', tmp_path)
+
+
 def test_python_warns_of_versions_that_are_gone(client, cluster, tmp_path):
     endless = workflow("SELECT $iteration AS n", loop={"iterations": "endless"}, retain={"versions": 100})
     run = client.submit(endless, tmp_path)
@@ -208,7 +243,6 @@ def test_why_not_names_the_guard_that_dropped_a_row(client, column):
     assert (answer["step"], answer["found"]["rows"]) == ("s", [{"k": 1, "items": 0}])
 
 
-@pytest.mark.xfail(strict=True, raises=baton.BatonError, reason="a list's texts are written without quotes")
 def test_a_list_that_table_writes_can_be_given_back(client, tmp_path):
     run = holding(client, [["a, b"]])
     assert rows(fork_with(run, run.csv("state/s", 2), tmp_path).state("s")) == [{"v": ["a, b"]}]

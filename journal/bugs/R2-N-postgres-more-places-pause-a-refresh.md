@@ -8,8 +8,11 @@
 
 **Cause.** A run's types are fixed, and no one type of 38 digits holds every `numeric`.
 
-**Fix.** None. [Spare places](R2-A22-a-numerics-type-followed-its-values.md) gave wrong answers. A view that casts the column avoids it.
+**Fix.** In part. The column gets its new places if no output, carried table or text changes with them, as when it is only
+compared. Otherwise the run pauses, as in a42355aa. [Spare places](R2-A22-a-numerics-type-followed-its-values.md) gave wrong
+answers. A view that casts the column avoids it.
 
-**Test.** `tests/lake/test_postgres_values.py::test_a_refresh_may_bring_more_places`.
+**Test.** `tests/lake/test_postgres_values.py::test_more_places_are_taken_if_no_output_or_text_shows_them`. Expected to fail:
+`tests/lake/test_postgres_values.py::test_a_refresh_may_bring_more_places`.
 
 **Cost.** Nothing is rounded or lost.

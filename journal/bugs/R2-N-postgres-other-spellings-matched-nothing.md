@@ -1,6 +1,6 @@
 # An address in another spelling matched nothing
 
-**State:** fixed.
+**State:** open.
 
 **Found by.** The review of the fixes for PostgreSQL inputs.
 
@@ -11,7 +11,15 @@
 **Fix.** Any comparison of a `uuid` or an address with a constant that PostgreSQL would write otherwise is refused, and so is one of an
 `inet` with a `cidr`.
 
-**Test.** `tests/lake/test_postgres_values.py::test_only_another_spelling_of_a_value_is_refused`.
+A text of a row that is compared with one is checked as it is computed, and another spelling of a value is an error that names the type.
+PostgreSQL itself compares none of these types with text.
 
-**Cost.** To compare an `inet` with a `cidr` takes a view that casts one. A `UNION` of the two, and the spellings in a column of text, are
-not checked.
+**Test.** `tests/lake/test_postgres_values.py::test_only_another_spelling_of_a_value_is_refused`,
+`tests/lake/test_postgres_values.py::test_another_spelling_in_a_column_of_text_stops_the_run`. Expected to fail:
+`tests/lake/test_postgres_values.py::test_a_union_with_text_does_not_count_a_uuid_twice`.
+
+**Cost.** To compare an `inet` with a `cidr` takes a view that casts one. A join with text has a key that can fail, which is slower.
+
+**Left.** Texts that a `UNION`, a `CASE` or `coalesce` puts into one column with such values are not checked.
+
+**Not taken.** Giving the texts PostgreSQL's spelling. That is a change of meaning, so the upgrade would pause every run with such a join.

@@ -10,9 +10,10 @@
 
 **Fix.** The writer has an inverse, which takes a text only if its value is written as that very text.
 
-**Test.** `tests/test_given_values.py::test_every_time_that_table_writes_can_be_given_back`.
+Lists, structs and maps were refused too, as `[a, b]` could have one item or two. A text inside one is quoted if it could be misread, and
+they are taken apart by the column's type.
 
-**Cost.** None.
+**Test.** `tests/test_given_values.py::test_every_time_that_table_writes_can_be_given_back`,
+`tests/test_given_values.py::test_every_nested_value_that_table_writes_can_be_given_back`.
 
-**Left.** A list or a struct in a CSV file is refused, and needs Parquet: its texts are written without quotes, so `[a, b]` may have one
-item or two.
+**Cost.** A file that an earlier release wrote has no such quotes, so an item with a comma is read as two.

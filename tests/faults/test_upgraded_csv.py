@@ -42,3 +42,30 @@ def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, 
         assert rows_of(fleet, fork)[-4:] == rows_of(fleet, plain)[2:]
         for words, run in changed.items():
             assert fleet.wait_for_pause(run, words)["saved_version"] == 1
+
+
+def test_only_a_column_of_fractions_stands_in_for_signs_that_are_not_on_record(tmp_path, earlier):
+    sound = "paid;weight\n12,50;0,5\n", "paid;weight\n13,50;1,250\n"
+    streams = {
+        "tabs": [text.replace(";", "\t") for text in sound],
+        "counts": ["lines;weight\n3;980.5\n", "lines;weight\n11,12;1,250\n"],
+        "lists": ["lines;weight\n1,2;12,000\n", "lines;weight\n3,4;1,250\n"],
+    }
+
+    def feed(name, version):
+        batch = {f"{version}/a.csv": streams[name][version - 1], f"{version}/_SUCCESS": ""}
+        return write(tmp_path / name, batch, "SELECT weight FROM t", {"path": "{iteration}/"}, loop={"iterations": 2})
+
+    fleet = Fleet(tmp_path, 4, members=1)
+    for node in fleet.nodes:
+        node.binary = earlier
+    with fleet:
+        runs = {name: fleet.submit(*feed(name, 1)) for name in streams}
+        for run in runs.values():
+            fleet.wait_for_version(run, 1)
+        upgrade(fleet, fleet.workers)
+        for name in streams:
+            feed(name, 2)
+        assert rows_of(fleet, runs.pop("tabs")) == [(0.5,), (1.25,)]
+        for run in runs.values():
+            assert "fraction or thousands" in fleet.wait_for_phase(run, "failed")["reason"]

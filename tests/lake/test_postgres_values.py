@@ -150,6 +150,19 @@ def test_a_plain_numeric_has_the_places_that_it_is_stored_with(connected, databa
     assert values(connected, "copied", "SELECT count(amount) AS n FROM t") == [0]
 
 
+def test_more_places_are_taken_if_no_output_or_text_shows_them(connected, database, tmp_path):
+    lake, cutoff = Lake(connected.cluster, tmp_path), table("cutoff") | {"refresh": 1}
+    database.query("CREATE TABLE cutoff AS SELECT 12.75 AS c")
+    compared = lake.begin(cutoff, "SELECT count(*) FILTER (WHERE c BETWEEN 12.124 AND 12.126) AS total FROM t")
+    written = lake.begin(cutoff, "SELECT count(*) FILTER (WHERE c || '' = '12.75') AS total FROM t")
+    database.query("INSERT INTO cutoff VALUES (12.125)")
+    lake.tick(2)
+    assert lake.cluster.wait_for_pause(written, "other types")["saved_version"] == 1
+    lake.cluster.wait_for_phase(compared, "finished")
+    assert lake.totals(compared) == [0, 1]
+    lake.cluster.command("cancel", written)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a known issue: R2-N-postgres-more-places-pause-a-refresh"
 )
@@ -254,3 +267,37 @@ def test_only_another_spelling_of_a_value_is_refused(connected, database):
         AND mac = '08:00:2b:01:02:03' AND coalesce(CAST(id AS TEXT), 'none') <> 'none'
         AND upper(CAST(id AS TEXT)) = '{UUID.upper()}'"""
     assert values(connected, "routers", f"SELECT n FROM t WHERE {sound}") == [1]
+
+
+@pytest.mark.parametrize(
+    ("kind", "plain", "other"),
+    [
+        ("uuid", UUID, UUID.upper()),
+        ("inet", "10.0.0.1", "10.0.0.1/32"),
+        ("inet", "2001:db8::1", "2001:DB8:0::1"),
+        ("cidr", "10.0.0.1/32", "10.0.0.1"),
+        ("macaddr", "08:00:2b:01:02:03", "08-00-2B-01-02-03"),
+    ],
+)
+def test_another_spelling_in_a_column_of_text_stops_the_run(connected, database, kind, plain, other):
+    database.query(
+        f"""DROP TABLE IF EXISTS known, seen; CREATE TABLE known AS SELECT '{plain}'::{kind} AS v;
+        CREATE TABLE seen (n, s) AS VALUES (1, '{plain}'), (2, 'none'), (3, '10.0.0'), (4, NULL), (5, '{other}')"""
+    )
+    for test in "JOIN t ON v = s", "WHERE s IN (SELECT v FROM t)", ", t WHERE NOT (s <> v OR n < 0)":
+        query = f"SELECT n FROM (SELECT * FROM u WHERE n < {{}}) u {test}"
+        assert values(connected, "known", query.format(5), u=table("seen")) == [1]
+        workflow = connected.workflow({"t": table("known"), "u": table("seen")}, {"s": query.format(6)})
+        reason = connected.cluster.wait_for_phase(connected.cluster.submit(workflow, connected.root), "failed")[
+            "reason"
+        ]
+        assert f"its type {kind} does" in reason and other in reason
+    assert values(connected, "known", "SELECT n FROM u JOIN t ON v || '' = s", u=table("seen")) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R2-N-postgres-other-spellings-matched-nothing")
+def test_a_union_with_text_does_not_count_a_uuid_twice(connected, database):
+    database.query(f"CREATE TABLE spelt AS SELECT '{UUID}'::uuid AS id, '{UUID.upper()}'::text AS s")
+    steps = {"totals": "SELECT count(DISTINCT id) AS total FROM (SELECT id FROM t UNION ALL SELECT s FROM t)"}
+    run = connected.cluster.submit(connected.workflow({"t": table("spelt")}, steps), connected.root)
+    assert connected.cluster.command("status", run, "--follow", check=False).returncode or connected.totals(run) == [1]

@@ -2,7 +2,7 @@
 
 use arrow::{array::RecordBatch, datatypes::Schema, error::ArrowError};
 use baton_protocol::Version;
-use baton_types::{Style, formatter};
+use baton_types::reversible_formatter;
 
 /// The first record, with `_version` in front. Like the others, it lacks its line break.
 pub fn header(columns: &Schema) -> String {
@@ -11,7 +11,7 @@ pub fn header(columns: &Schema) -> String {
 
 /// A record for each row. A NULL is an empty cell, and an empty text is `""`.
 pub fn records(version: Version, rows: &RecordBatch) -> Result<impl Iterator<Item = String>, ArrowError> {
-    let column = |column| Ok((formatter(column, Style::Iso)?, column.logical_nulls(), column.data_type().is_numeric()));
+    let column = |column| Ok((reversible_formatter(column)?, column.logical_nulls(), column.data_type().is_numeric()));
     let columns = rows.columns().iter().map(AsRef::as_ref).map(column).collect::<Result<Vec<_>, ArrowError>>()?;
     Ok((0..rows.num_rows()).map(move |row| {
         let mut record = version.to_string();

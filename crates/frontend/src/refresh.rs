@@ -1,5 +1,6 @@
 //! Fixes a run's inputs anew, for its coordinator. That derives one submission from another, as a fork does.
 
+use arrow::datatypes::DataType;
 use baton_connectors::Snapshot;
 use baton_coordinator::{RefreshRequest, Refreshed, inherited_refreshes};
 use baton_plan::Graph;
@@ -110,13 +111,17 @@ impl Worker {
         let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
         pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
-        if submission.columns != previous.columns || check_fit(graph, &*self.graph_of(&submission).await?, 0).is_err() {
+        let new_graph = self.graph_of(&submission).await?;
+        if submission.columns != previous.columns || check_fit(graph, &new_graph, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
             return Err(Refusal::Invalid(format!("`{}` {cause}", refresh.join("` or `"))));
         }
         for (at, (old, new)) in definition.inputs.iter().zip(&submission.definition.inputs).enumerate() {
-            check_types(&graph.inputs[at].name, old, new, &summary.unread_columns[at])?;
+            // The places of a plain `numeric` are no part of its meaning, unless they show in a text.
+            let may_widen = matches!(graph.inputs[at].spec.service, Some(Service::Postgres(_)))
+                && types_made_text(graph) == types_made_text(&new_graph);
+            check_types(&graph.inputs[at].name, (old, new), &summary.unread_columns[at], may_widen)?;
         }
         (submission.inheritance, submission.demand.workers) = (previous.inheritance.clone(), previous.demand.workers);
         submission.refreshed_for = Some(version);
@@ -171,11 +176,17 @@ impl Worker {
 }
 
 /// With another type the same query means something else, whether or not that shows in the types of its result.
-fn check_types(input: &str, old: &Snapshot, new: &Snapshot, unread: &[String]) -> Result<(), Refusal> {
+fn check_types(
+    input: &str,
+    (old, new): (&Snapshot, &Snapshot),
+    unread: &[String],
+    may_widen: bool,
+) -> Result<(), Refusal> {
     let (before, after) = (old.schema(), new.schema());
     for field in before.fields().iter().filter(|it| !unread.contains(it.name()) && !old.lacks_type(it.name())) {
         let (name, was) = (field.name(), field.data_type());
-        if let Some(is) = after.field_with_name(name).ok().map(|it| it.data_type()).filter(|is| *is != was) {
+        let fits = |is: &DataType| is == was || (may_widen && has_more_places(is, was));
+        if let Some(is) = after.field_with_name(name).ok().map(|it| it.data_type()).filter(|is| !fits(is)) {
             return Err(Refusal::Invalid(format!(
                 "`{input}` has other types than the run was accepted with: `{name}` is {is}, not {was}. \
                  Mend the input, or fork the run with `--refresh {input}`"
@@ -185,10 +196,36 @@ fn check_types(input: &str, old: &Snapshot, new: &Snapshot, unread: &[String]) -
     Ok(())
 }
 
+fn has_more_places(is: &DataType, was: &DataType) -> bool {
+    match (is, was) {
+        (DataType::Decimal128(digits, places), DataType::Decimal128(same, fewer)) => digits == same && places > fewer,
+        (DataType::List(is), DataType::List(was)) => has_more_places(is.data_type(), was.data_type()),
+        _ => false,
+    }
+}
+
+/// The types of all values from which an expression makes a text, or a nested value that may hold one.
+fn types_made_text(graph: &Graph) -> Vec<DataType> {
+    let mut types = Vec::new();
+    for expr in graph.nodes.iter().flat_map(|node| node.relation.exprs()) {
+        expr.visit(&mut |part| {
+            if part.data_type.is_string() || part.data_type.is_nested() {
+                types.extend(part.children().into_iter().map(|child| child.data_type.clone()));
+            }
+        });
+    }
+    types
+}
+
 /// Its cause may quote the input, and a run's reason must not.
 fn without_data(Diagnostic { line, cause, .. }: &Diagnostic) -> String {
     match cause.split_once(": ").filter(|(origin, _)| origin.starts_with("input `") || origin.starts_with("model `")) {
         Some((input, _)) => format!("{input} cannot be read. `baton check` says why, if it has a worker's variables"),
+        // A new run would give that column another type, so a check finds nothing.
+        None if cause.contains("seems to hold numbers") => format!(
+            "with the inputs as they are now, the workflow is in error on line {line}: it compares a column of texts \
+             that seems to hold numbers. `baton check` says why, or else fork the run with `--refresh`"
+        ),
         None => {
             format!("with the inputs as they are now, the workflow is in error on line {line}. `baton check` says why")
         }

@@ -3,7 +3,10 @@
 //! A doubt follows its column through the graph for as long as the values stay what they were. It ends where a query
 //! converts them or takes them apart, so a workflow that does that, or only passes the column on, is not stopped.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use arrow::datatypes::DataType;
 use baton_plan::{AggregateCall, Expr, ExprKind, Graph, Node, NodeId, Relation, ScopeColumn, WindowFunction};
@@ -11,7 +14,7 @@ use baton_types::{Comparison, Doubt, Suspicion};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use crate::sql_error::SqlError;
+use crate::{kernels::spelt_like, sql_error::SqlError};
 
 /// These give their first argument, or a tidier form of it, or one of their others.
 const KEEPING_FUNCTIONS: [&str; 10] =
@@ -27,6 +30,8 @@ pub struct Tracker {
     /// The columns that some query examines as text. It may well leave the odd values out before it casts the others.
     examined: HashSet<Arc<Doubt>>,
     origin: Arc<str>,
+    /// Whether some column may yet get a doubt.
+    is_spreading: bool,
 }
 
 impl Tracker {
@@ -35,8 +40,9 @@ impl Tracker {
         let Graph { nodes, state, carried, sinks, .. } = graph;
         let mut known: Vec<Doubts> = nodes.iter().map(|node| vec![None; node.schema.fields().len()]).collect();
         // A doubt may come round the loop.
+        let mut has_spread = true;
         loop {
-            let (mut tracker, mut has_spread) = (Self::default(), false);
+            let mut tracker = Self { is_spreading: std::mem::take(&mut has_spread), ..Self::default() };
             for (id, node) in nodes.iter_mut().enumerate() {
                 let doubts = match node.relation {
                     Relation::Input(input) => inputs[input].clone(),
@@ -52,7 +58,7 @@ impl Tracker {
                     }
                 }
             }
-            if has_spread {
+            if tracker.is_spreading {
                 continue;
             }
             for table in carried {
@@ -97,6 +103,12 @@ impl Tracker {
         errors.collect()
     }
 
+    /// Each doubt that refuses a comparison, with the first such.
+    pub fn first_refused(mut self) -> HashMap<Arc<Doubt>, Comparison> {
+        self.refused.sort_by_key(|(.., comparison)| std::cmp::Reverse(*comparison));
+        self.refused.into_iter().map(|(_, doubt, comparison)| (doubt, comparison)).collect()
+    }
+
     fn note(&mut self, doubt: &Option<Arc<Doubt>>, comparison: Comparison) {
         let doubt = doubt.clone().filter(|doubt| doubt.refuses(comparison));
         self.refused.extend(doubt.map(|doubt| (self.origin.clone(), doubt, comparison)));
@@ -115,7 +127,7 @@ impl Tracker {
                 for (left_key, right_key) in &mut join.keys {
                     let one = self.compared(left_key, &known[*left], Comparison::Equality);
                     let other = self.compared(right_key, &known[*right], Comparison::Equality);
-                    self.paired(one, other);
+                    self.paired((left_key, one), (right_key, other));
                 }
                 join.condition.iter_mut().for_each(|condition| _ = self.expr(condition, &columns));
                 if !join.kind.gives_right_columns() {
@@ -182,7 +194,20 @@ impl Tracker {
     }
 
     /// The two sides of a comparison. One host has different texts as an `inet` and as a `cidr`.
-    fn paired(&mut self, one: Option<Arc<Doubt>>, other: Option<Arc<Doubt>>) {
+    /// How a column of plain text spells such values shows only in its rows, so it gets a check.
+    fn paired(
+        &mut self,
+        (left, one): (&mut Expr, Option<Arc<Doubt>>),
+        (right, other): (&mut Expr, Option<Arc<Doubt>>),
+    ) {
+        let plain = match [&one, &other].map(|side| side.as_ref().filter(|it| it.has_spellings())) {
+            [Some(doubt), None] => Some((right, doubt)),
+            [None, Some(doubt)] => Some((left, doubt)),
+            _ => None,
+        };
+        if let Some((text, doubt)) = plain.filter(|(text, _)| !self.is_spreading && text.data_type == DataType::Utf8) {
+            *text = spelt_like(doubt).apply(vec![text.clone()]);
+        }
         let side = |suspicion| one.iter().chain(&other).find(|it| it.suspicion == suspicion);
         let network = side(Suspicion::Hosts).and(side(Suspicion::Networks));
         self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
@@ -241,7 +266,7 @@ impl Tracker {
                 let (one, other) = (self.operand(left, columns, comparison), self.operand(right, columns, comparison));
                 self.check_spelling(&one, constant(right));
                 self.check_spelling(&other, constant(left));
-                self.paired(one, other);
+                self.paired((left, one), (right, other));
             }
             ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns, list),
             ExprKind::InList(value, list) => {
@@ -253,7 +278,13 @@ impl Tracker {
                 return self.exprs(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]), columns);
             }
             ExprKind::Function(function, arguments) => {
-                let doubt = self.exprs(arguments, columns);
+                let doubts = Vec::from_iter(arguments.iter_mut().map(|argument| self.expr(argument, columns)));
+                if let ("nullif" | "array_has" | "array_position", [left, right, ..]) =
+                    (function.name(), &mut arguments[..])
+                {
+                    self.paired((left, doubts[0].clone()), (right, doubts[1].clone()));
+                }
+                let doubt = doubts.into_iter().max_by_key(gravity)?;
                 self.examine(doubt.clone());
                 if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max")
                     || function.name().starts_with("packed[")

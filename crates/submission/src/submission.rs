@@ -261,6 +261,7 @@ impl Definition {
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             let spec = Arc::make_mut(&mut input.spec);
             (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());
+            spec.accepted.habits = if input.is_stream { pinned.habits() } else { Default::default() };
             spec.accepted.lacks_signs = self.edition < 2 && spec.accepted.signs.is_empty();
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }

@@ -1,6 +1,6 @@
 //! A column whose type was inferred from texts, or stands in for a database's, and may not be the one that is meant.
 
-use std::{collections::BTreeSet, net::IpAddr};
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ pub struct Doubt {
     /// The first kind of comparison that could go wrong. See [`Doubt::refuses`].
     pub refused: Option<Comparison>,
     /// A value in that file, and the option under which it would be read. Both are dropped before a run is stored.
+    /// A row of totals has no option, but a line for each other column in which it has the same label.
     pub quoted: Option<(String, String)>,
 }
 
@@ -97,6 +98,18 @@ impl Doubt {
         }
     }
 
+    /// The same for a text of a row, which may be anything: the database does take it for a value.
+    pub fn is_other_spelling(&self, text: &str) -> bool {
+        let is_address = || {
+            let (host, mask) = text.split_once('/').map_or((text, None), |(host, mask)| (host, Some(mask)));
+            let octets = if mask.is_some() { 1..=4 } else { 4..=4 };
+            let is_dotted =
+                octets.contains(&host.split('.').count()) && host.split('.').all(|it| it.parse::<u8>().is_ok());
+            (is_dotted || host.parse::<IpAddr>().is_ok()) && mask.is_none_or(|it| it.parse::<u8>().is_ok())
+        };
+        self.is_misspelt(text) && (matches!(self.suspicion, Suspicion::Uuids | Suspicion::Macs) || is_address())
+    }
+
     /// The reason, as a clause.
     pub fn cause(&self) -> String {
         let Self { column, file, .. } = self;
@@ -159,23 +172,44 @@ impl Doubt {
     }
 }
 
+/// What a survey has seen of an undeclared column, beyond its type. Later batches and refreshes are held against it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Habit {
+    /// It is text because of so many words, and has no number, date or code. One word counts once, however often it comes.
+    Words(u64),
+    /// It is a stream's `DOUBLE`.
+    Decimals {
+        /// As a set of bits: how many decimals those numbers have that end with a zero.
+        padded: u64,
+        /// By the decimals that numbers need, how many they have, as a set of bits.
+        by_need: Vec<u64>,
+    },
+    /// It has a whole number that no `DOUBLE` holds, or a time that nanoseconds do not reach.
+    Extreme,
+}
+
 /// A constant text of a query, by which it may single out a row of totals.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryText {
-    /// As it is written.
+    /// As it is written. Any test of the column also gives an empty one, as it can single out a row without a label.
     pub text: String,
     /// Whether capitals and spaces count, because it is compared with an input's values as they are.
     pub is_exact: bool,
-    /// The columns of inputs that it is a `LIKE` pattern for.
-    pub pattern_for: BTreeSet<String>,
+    /// The input's column that it is compared with.
+    pub column: String,
+    /// Whether it is a pattern of `LIKE`.
+    pub is_pattern: bool,
 }
 
 impl QueryText {
-    /// Whether it singles out the rows with this `label`. The whole label will do for any column, as a row may have it twice.
+    /// Whether it singles out the rows with this `label` in this `column`.
     pub fn names(&self, label: &str, column: &str) -> bool {
+        if self.column != column {
+            return false;
+        }
         let fold = |text: &str| if self.is_exact { text.to_owned() } else { text.trim().to_lowercase() };
         let (word, label) = (fold(self.text.trim_matches('%')), fold(label));
-        let is_pattern = !word.is_empty() && self.pattern_for.contains(column);
+        let is_pattern = !word.is_empty() && self.is_pattern;
         match (is_pattern && self.text.starts_with('%'), is_pattern && self.text.ends_with('%')) {
             (true, true) => label.contains(&word),
             (true, false) => label.ends_with(&word),
@@ -189,5 +223,6 @@ impl QueryText {
 pub fn odd_row(label: &str, column: &str) -> String {
     let is_header = label.trim_matches(['\u{feff}', '"']) == column;
     let what = if is_header { "repeat its header" } else { "have a row of totals" };
-    format!("seems to {what}, with `{label}` in `{column}`")
+    let label = if label.is_empty() { "NULL".into() } else { format!("`{label}`") };
+    format!("seems to {what}, with {label} in `{column}`")
 }

@@ -41,7 +41,11 @@ pub struct Accepted {
     pub signs: BTreeMap<String, u8>,
     /// Whether the first batch was pinned without a record of its signs.
     pub lacks_signs: bool,
-    /// The constant texts of the workflow's queries.
+    /// By column, what else the first batch shows.
+    pub habits: BTreeMap<String, crate::Habit>,
+    /// By column, the first comparison in the workflow that a later batch could put in doubt.
+    pub compared: BTreeMap<String, crate::Comparison>,
+    /// The constant texts that the workflow's queries compare its columns with.
     pub texts: Arc<BTreeSet<crate::QueryText>>,
 }
 

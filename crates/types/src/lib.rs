@@ -23,7 +23,7 @@ mod zone;
 mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
-pub use doubt::{Comparison, Doubt, QueryText, Suspicion, odd_row};
+pub use doubt::{Comparison, Doubt, Habit, QueryText, Suspicion, odd_row};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
 pub use input::{Accepted, ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};
@@ -32,7 +32,7 @@ pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
-pub use text::{Style, cast_to_text, formatter};
+pub use text::{Style, cast_to_text, formatter, reversible_formatter};
 pub use time_texts::{DroppedPart, dropped_part, is_count_of_ticks, iso_texts, names_a_zone, with_fixed_offset};
 pub use truncate::truncate;
 pub use zone::{

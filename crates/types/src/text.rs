@@ -24,12 +24,24 @@ pub enum Style {
 pub fn formatter(array: &dyn Array, style: Style) -> Result<ArrayFormatter<'_>, ArrowError> {
     // What is inside a list or a struct is shown, and not parsed, so it is always in ISO 8601.
     const OPTIONS: FormatOptions = FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Style::Iso));
-    const QUOTING: FormatOptions = FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Quoting));
+    const QUOTING: FormatOptions =
+        FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Quoting(|_| true)));
     match style.create_array_formatter(array, &OPTIONS, None)? {
         Some(formatter) => Ok(formatter),
         None if style == Style::Postgres && array.data_type().is_nested() => ArrayFormatter::try_new(array, &QUOTING),
         None => ArrayFormatter::try_new(array, &OPTIONS),
     }
+}
+
+/// Like [`Style::Iso`], but a text inside a nested value is quoted if it could not be read back otherwise.
+pub fn reversible_formatter(array: &dyn Array) -> Result<ArrayFormatter<'_>, ArrowError> {
+    fn is_ambiguous(text: &str) -> bool {
+        let has_syntax = text.contains([',', '"', '[', ']', '{', '}']) || text.contains(": ");
+        has_syntax || text.is_empty() || text.trim() != text || text.eq_ignore_ascii_case("NULL")
+    }
+    const OPTIONS: FormatOptions =
+        FormatOptions::new().with_null("NULL").with_formatter_factory(Some(&Quoting(is_ambiguous)));
+    if array.data_type().is_nested() { ArrayFormatter::try_new(array, &OPTIONS) } else { formatter(array, Style::Iso) }
 }
 
 /// What `CAST(... AS VARCHAR)` gives for dates and timestamps.
@@ -50,9 +62,9 @@ impl ArrayFormatterFactory for Style {
     }
 }
 
-/// Puts the texts and bytes inside a nested value between quotes. Two different values could otherwise have one text.
+/// Quotes those texts and bytes inside a nested value that pass its test. Two different values could otherwise have one text.
 #[derive(Debug)]
-struct Quoting;
+struct Quoting(fn(&str) -> bool);
 
 impl ArrayFormatterFactory for Quoting {
     fn create_array_formatter<'a>(
@@ -64,16 +76,16 @@ impl ArrayFormatterFactory for Quoting {
         if !array.data_type().is_string() && !array.data_type().is_binary() {
             return Style::Iso.create_array_formatter(array, options, field);
         }
-        Ok(Some(ArrayFormatter::new(Box::new(Quoted(array, formatter(array, Style::Iso)?)), true)))
+        Ok(Some(ArrayFormatter::new(Box::new(Quoted(array, formatter(array, Style::Iso)?, self.0)), true)))
     }
 }
 
-struct Quoted<'a>(&'a dyn Array, ArrayFormatter<'a>);
+struct Quoted<'a>(&'a dyn Array, ArrayFormatter<'a>, fn(&str) -> bool);
 
 impl DisplayIndex for Quoted<'_> {
     fn write(&self, row: usize, out: &mut dyn Write) -> FormatResult {
         let text = self.1.value(row).to_string();
-        if self.0.is_null(row) {
+        if self.0.is_null(row) || !self.2(&text) {
             return Ok(out.write_str(&text)?);
         }
         Ok(write!(out, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))?)

@@ -4,9 +4,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
-use baton_types::{Doubt, Suspicion};
+use baton_types::{Comparison, Doubt, Habit, Suspicion};
+use serde::de::DeserializeOwned;
+use serde_json::json;
 
-use super::csv::Signs;
+use super::csv::{Signs, parse_text};
 use crate::{
     File, InputError, InputSpec, Snapshot,
     file::{Layout, fingerprint},
@@ -15,10 +17,19 @@ use crate::{
 impl Snapshot {
     /// By column, what its CSV files show of their decimal signs.
     pub fn decimal_signs(&self) -> BTreeMap<String, u8> {
+        self.notes(SIGNS)
+    }
+
+    /// By column, what else they show.
+    pub fn habits(&self) -> BTreeMap<String, Habit> {
+        self.notes(HABIT)
+    }
+
+    fn notes<T: DeserializeOwned>(&self, prefix: &str) -> BTreeMap<String, T> {
         self.schema
             .metadata()
             .iter()
-            .filter_map(|(key, bits)| Some((key.strip_prefix(SIGNS)?.into(), bits.parse().ok()?)))
+            .filter_map(|(key, note)| Some((key.strip_prefix(prefix)?.into(), serde_json::from_str(note).ok()?)))
             .collect()
     }
 
@@ -33,7 +44,7 @@ impl Snapshot {
         let (Some(earlier), Some(file), true) = (earlier, self.files.first(), is_plain) else { return Ok(self) };
         let (mut stored, accepted) = (self.decimal_signs(), earlier.decimal_signs());
         let all = Signs::of_all(&Vec::from_iter(stored.keys().map(|column| Signs::restored(&stored, column))));
-        let mut fields = self.schema.fields().to_vec();
+        let (mut fields, mut habits, old_habits) = (self.schema.fields().to_vec(), self.habits(), earlier.habits());
         for field in &mut fields {
             let name = field.name().clone();
             let is_text = match file.part.partition_columns().any(|it| it == name) {
@@ -52,19 +63,33 @@ impl Snapshot {
             }
             let own = if signs.is_needy() { &DataType::Float64 } else { field.data_type() };
             let is_empty = |it: &Doubt| it.column == name && it.suspicion == Suspicion::NoValue && it.quoted.is_none();
-            if old.data_type() != field.data_type() && (holds(old.data_type(), own) || self.doubts.iter().any(is_empty))
+            let fits = || {
+                let partitions = self.files.iter().flat_map(|file| &file.part.partition);
+                let mut values = partitions.filter(|it| it.0 == name).filter_map(|it| it.1.as_deref());
+                holds(old.data_type(), own, habits.get(&name)) && values.all(|it| parse_text(it, old, spec).is_some())
+            };
+            if (old.data_type() != field.data_type() || self.lacks_type(&name))
+                && (fits() || self.doubts.iter().any(is_empty))
             {
+                let has_numbers = own.is_numeric();
                 *field = Arc::new(old.clone());
                 self.doubts.retain(|it| it.column != name || it.suspicion == Suspicion::Totals);
                 let is_of_type = |it: &&Doubt| it.column == name && it.suspicion != Suspicion::Totals;
                 self.doubts.extend(earlier.doubts.iter().filter(is_of_type).cloned());
+                if let Some(&Habit::Words(words)) = old_habits.get(&name) {
+                    habits.insert(name.clone(), Habit::Words(words));
+                    if has_numbers && self.rows > 1 && words <= 2 * self.rows {
+                        self.doubts.retain(|it| !is_of_type(&it));
+                        self.doubts.push(numbers_after_words(&name, &file.path));
+                    }
+                }
             }
             stored.extend(signs.stored().map(|bits| (name, bits)));
         }
         if fields[..] != self.schema.fields()[..] {
             self.lineage = fingerprint((self.lineage, &fields));
         }
-        self.schema = with_signs(fields, &stored);
+        self.schema = with_notes(fields, &stored, &habits);
         // It has no fingerprint until its files are pinned.
         let files = std::mem::take(&mut self.files);
         Ok(if self.fingerprint == 0 { Self { files, ..self } } else { self.with_files(files) })
@@ -73,17 +98,31 @@ impl Snapshot {
 
 /// Before a column's name, a key of a schema's metadata. A snapshot is in messages, whose form is fixed, and a schema is not.
 const SIGNS: &str = "decimal signs of ";
+const HABIT: &str = "habit of ";
 
-pub(crate) fn with_signs(fields: Vec<FieldRef>, signs: &BTreeMap<String, u8>) -> SchemaRef {
-    let metadata = signs.iter().map(|(column, bits)| (format!("{SIGNS}{column}"), bits.to_string()));
+pub(crate) fn with_notes(
+    fields: Vec<FieldRef>,
+    signs: &BTreeMap<String, u8>,
+    habits: &BTreeMap<String, Habit>,
+) -> SchemaRef {
+    let signs = signs.iter().map(|(column, bits)| (format!("{SIGNS}{column}"), bits.to_string()));
+    let metadata = signs.chain(habits.iter().map(|(column, it)| (format!("{HABIT}{column}"), json!(it).to_string())));
     Arc::new(Schema::new_with_metadata(fields, metadata.collect::<std::collections::HashMap<_, _>>()))
 }
 
+/// Words such as `pending` may only have stood in for the numbers that have taken their place.
+fn numbers_after_words(column: &str, file: &str) -> Doubt {
+    let (suspicion, refused) = (Suspicion::Numbers, Some(Comparison::Order));
+    Doubt { column: column.into(), file: file.into(), suspicion, refused, quoted: None }
+}
+
 /// Whether texts that were found to be of type `own` can be read as `wanted`.
-fn holds(wanted: &DataType, own: &DataType) -> bool {
+fn holds(wanted: &DataType, own: &DataType, habit: Option<&Habit>) -> bool {
     use DataType::*;
     match (wanted, own) {
-        (Utf8, _) | (Float64 | Decimal128(..), Int64) | (Timestamp(_, None), Date32) => true,
+        (Utf8, _) | (Decimal128(..), Int64) | (Timestamp(TimeUnit::Microsecond, None), Date32) => true,
+        _ if habit == Some(&Habit::Extreme) => false,
+        (Float64, Int64) | (Timestamp(_, None), Date32) => true,
         (Timestamp(TimeUnit::Nanosecond, wanted), Timestamp(_, own)) => wanted == own,
         _ => wanted == own,
     }

@@ -65,6 +65,8 @@ pub(crate) struct Survey {
     pub doubts: Vec<baton_types::Doubt>,
     /// See [`crate::Snapshot::decimal_signs`].
     pub decimal_signs: std::collections::BTreeMap<String, u8>,
+    /// See [`crate::Snapshot::habits`].
+    pub habits: std::collections::BTreeMap<String, baton_types::Habit>,
     pub mapping: ColumnMapping,
     pub table: Option<TableVersion>,
     pub model: Option<std::sync::Arc<baton_models::Forest>>,
@@ -73,8 +75,9 @@ pub(crate) struct Survey {
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, doubts, decimal_signs, mapping, table, model) = Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, doubts, decimal_signs, mapping, table, model }
+        let (variety, ranges, sorted_columns, doubts, decimal_signs, habits, mapping, table, model) =
+            Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, doubts, decimal_signs, habits, mapping, table, model }
     }
 }
 

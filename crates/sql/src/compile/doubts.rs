@@ -1,24 +1,29 @@
 //! The diagnostics about input columns whose types are in doubt.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
+use arrow::datatypes::{DataType, FieldRef};
 use baton_plan::{ExprKind, Graph, Relation, ScopeColumn};
-use baton_types::{Doubt, QueryText, Suspicion};
+use baton_types::{Comparison, Doubt, QueryText, Suspicion};
 
 use super::{Compiler, texts::constant_texts};
 use crate::{doubts::Tracker, file::Text, sql_error::SqlError};
 
 impl Compiler<'_> {
     pub(super) fn check_doubts(&mut self, graph: &mut Graph) {
-        let texts = Arc::new(constant_texts(graph));
-        for stream in graph.inputs.iter_mut().filter(|input| input.is_stream && input.spec.service.is_none()) {
-            Arc::make_mut(&mut stream.spec).accepted.texts = texts.clone();
-        }
-        if self.doubts().next().is_none() {
+        let has_batches = |at: &usize| graph.inputs[*at].is_stream && graph.inputs[*at].spec.service.is_none();
+        let streams = Vec::from_iter((0..graph.inputs.len()).filter(has_batches));
+        if streams.is_empty() && self.doubts().next().is_none() {
             return;
+        }
+        let texts = Vec::from_iter(constant_texts(graph).into_iter().map(Arc::new));
+        let mut compared = compared_columns(graph.clone(), &streams);
+        for &stream in &streams {
+            let accepted = &mut Arc::make_mut(&mut graph.inputs[stream].spec).accepted;
+            (accepted.texts, accepted.compared) = (texts[stream].clone(), std::mem::take(&mut compared[stream]));
         }
         let facts = Vec::from_iter(self.facts.iter().flatten());
         let by_column = facts.iter().map(|input| {
@@ -30,7 +35,8 @@ impl Compiler<'_> {
         }
         let mut errors = Tracker::through(graph, &Vec::from_iter(by_column)).errors();
         errors.extend(self.doubted_rules(graph));
-        for (input, facts) in self.sections.tables.iter().filter(|table| table.kind.is_input()).zip(facts) {
+        let inputs = self.sections.tables.iter().filter(|table| table.kind.is_input());
+        for ((input, facts), texts) in inputs.zip(facts).zip(texts) {
             let origin = format!("{} `{}`", input.kind.noun(), input.name.value);
             let counted = facts.doubts.iter().find(|doubt| counts_totals(&texts, doubt));
             errors.extend(counted.map(|doubt| (origin.as_str().into(), SqlError::new(doubt.cause(), doubt.hint()))));
@@ -89,6 +95,37 @@ impl Compiler<'_> {
     }
 }
 
+/// By input and column, the first comparison that would be refused if a later batch of these `streams` raised a doubt.
+fn compared_columns(mut graph: Graph, streams: &[usize]) -> Vec<BTreeMap<String, Comparison>> {
+    let mut doubts = Vec::from_iter(graph.inputs.iter().enumerate().map(|(at, input)| {
+        let possible = |field: &FieldRef| {
+            (streams.contains(&at) && input.spec.declared(field.name()).is_none()).then_some(())?;
+            let (suspicion, first) = match field.data_type() {
+                number if number.is_integer() || *number == DataType::Float64 => {
+                    (Suspicion::Codes, Comparison::Grouping)
+                }
+                DataType::Utf8 => (Suspicion::Numbers, Comparison::Order),
+                _ => return None,
+            };
+            let (column, file) = (field.name().clone(), input.name.clone());
+            Some(Arc::new(Doubt { column, file, suspicion, refused: Some(first), quoted: None }))
+        };
+        Vec::from_iter(input.schema.fields().iter().map(possible))
+    }));
+    let (mut compared, mut has_more) = (vec![BTreeMap::new(); doubts.len()], !streams.is_empty());
+    // Where two doubts meet, one hides the other until it is taken away.
+    while std::mem::take(&mut has_more) {
+        let refused = Tracker::through(&mut graph, &doubts).first_refused();
+        for (doubts, compared) in doubts.iter_mut().zip(&mut compared) {
+            for doubt in doubts.iter_mut().filter_map(|it| it.take_if(|it| refused.contains_key(&*it))) {
+                compared.insert(doubt.column.clone(), refused[&doubt]);
+                has_more = true;
+            }
+        }
+    }
+    compared
+}
+
 fn names(sql: &str, column: &str) -> bool {
     let (sql, name) = (sql.to_lowercase(), column.to_lowercase());
     let is_word = |it: char| it.is_alphanumeric() || it == '_';
@@ -98,6 +135,6 @@ fn names(sql: &str, column: &str) -> bool {
 
 /// Whether there is a row of totals that no query singles out by one of these `texts`. It would double every sum.
 fn counts_totals(texts: &BTreeSet<QueryText>, doubt: &Doubt) -> bool {
-    let (Suspicion::Totals, Some((label, _))) = (doubt.suspicion, &doubt.quoted) else { return false };
-    !texts.iter().any(|text| text.names(label, &doubt.column))
+    let (Suspicion::Totals, Some((label, others))) = (doubt.suspicion, &doubt.quoted) else { return false };
+    !others.lines().chain([&*doubt.column]).any(|column| texts.iter().any(|text| text.names(label, column)))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind, Graph, NodeId, Relation};
 use baton_types::QueryText;
 use datafusion_common::ScalarValue;
@@ -9,83 +10,136 @@ use datafusion_expr::Operator::{
     self, Eq, ILikeMatch, IsDistinctFrom, IsNotDistinctFrom, LikeMatch, NotEq, NotILikeMatch, NotLikeMatch,
 };
 
-pub(super) fn constant_texts(graph: &Graph) -> BTreeSet<QueryText> {
-    let mut texts = BTreeSet::new();
-    for (id, node) in graph.nodes.iter().enumerate() {
-        let mut add = |constants: &[ScalarValue], test: Option<(Operator, &Expr)>| {
-            let constants = Vec::from_iter(constants.iter().filter_map(|it| it.try_as_str()?));
-            let (is_exact, pattern_for) = match test.filter(|_| !constants.is_empty()) {
-                Some((Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom, value)) => {
-                    (trace(graph, id, value).0, BTreeSet::new())
-                }
-                Some((LikeMatch | NotLikeMatch, value)) => trace(graph, id, value),
-                Some((ILikeMatch | NotILikeMatch, value)) => (false, trace(graph, id, value).1),
-                _ => (false, BTreeSet::new()),
-            };
-            texts.extend(constants.into_iter().map(|it| QueryText {
-                text: it.into(),
-                is_exact,
-                pattern_for: pattern_for.clone(),
-            }));
-        };
-        let mut pending: Vec<&Expr> = Vec::new();
-        pending.extend(node.relation.exprs());
+/// An input's position, and that of one of its columns.
+type InputColumn = (usize, usize);
+
+/// By input.
+pub(super) fn constant_texts(graph: &Graph) -> Vec<BTreeSet<QueryText>> {
+    let (tests, mut texts) = (tests(graph), vec![BTreeSet::new(); graph.inputs.len()]);
+    let sides = || tests.iter().flat_map(|(operator, one, other)| [(*operator, one, other), (*operator, other, one)]);
+    // What leaves a row out of one input also leaves out the row that would be joined to it.
+    let joined = Vec::from_iter(sides().filter(|(operator, one, other)| {
+        *operator == Some(Eq) && !one.columns.is_empty() && !other.columns.is_empty()
+    }));
+    for (operator, value, other) in sides() {
+        let is_pattern = matches!(operator, Some(LikeMatch | NotLikeMatch | ILikeMatch | NotILikeMatch));
+        let is_exact = value.is_unchanged
+            && other.is_unchanged
+            && matches!(operator, Some(Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom | LikeMatch | NotLikeMatch));
+        let partners =
+            joined.iter().filter(|(_, one, _)| !other.constants.is_empty() && !one.columns.is_disjoint(&value.columns));
+        for &(input, at) in value.columns.iter().chain(partners.flat_map(|(.., partner)| &partner.columns)) {
+            let column = graph.inputs[input].schema.field(at).name();
+            let of = |text: &&str| QueryText { text: (*text).into(), column: column.clone(), is_exact, is_pattern };
+            texts[input].extend(other.constants.iter().chain([&""]).map(of));
+        }
+    }
+    texts
+}
+
+/// Each pair of values that an operator or a function looks at together.
+fn tests(graph: &Graph) -> Vec<(Option<Operator>, Origins<'_>, Origins<'_>)> {
+    let mut tests = Vec::new();
+    for node in &graph.nodes {
+        if let Relation::Join(left, right, join) = &node.relation {
+            for (one, other) in &join.keys {
+                tests.push((Some(Eq), Origins::of(graph, &[*left], [one]), Origins::of(graph, &[*right], [other])));
+            }
+        }
+        let (below, mut pending) = (node.relation.inputs(), node.relation.exprs());
+        let of = |value| Origins::of(graph, &below, [value]);
         while let Some(expr) = pending.pop() {
             match &expr.kind {
-                ExprKind::Literal(constant) => add(std::slice::from_ref(constant), None),
-                ExprKind::InList(value, constants) => add(constants, Some((Eq, &**value))),
-                ExprKind::Binary(operator, left, right) => {
-                    let (value, other) =
-                        if matches!(left.kind, ExprKind::Literal(_)) { (&**right, left) } else { (&**left, right) };
-                    if let ExprKind::Literal(constant) = &other.kind {
-                        add(std::slice::from_ref(constant), Some((*operator, value)));
-                        pending.push(value);
-                        continue;
-                    }
+                ExprKind::IsNull(value) => tests.push((None, of(value), Origins::default())),
+                ExprKind::InList(value, list) => {
+                    let list = Origins { is_unchanged: true, constants: texts(list).collect(), ..Origins::default() };
+                    tests.push((Some(Eq), of(value), list));
+                }
+                ExprKind::Binary(operator, left, right)
+                    if expr.data_type == DataType::Boolean && !operator.is_logic_operator() =>
+                {
+                    tests.push((Some(*operator), of(left), of(right)));
+                }
+                ExprKind::Function(function, arguments)
+                    if arguments.len() > 1 && !function.name().starts_with("concat") =>
+                {
+                    let all = Origins::of(graph, &below, arguments.iter().filter(|it| has_texts(it)));
+                    tests.push((None, Origins { constants: BTreeSet::new(), ..all.clone() }, all));
                 }
                 _ => {}
             }
             pending.extend(expr.children());
         }
     }
-    texts
+    tests
 }
 
-/// Whether a `value` in this node is just what inputs have, and the names of their columns that it is made from.
-fn trace(graph: &Graph, node: NodeId, value: &Expr) -> (bool, BTreeSet<String>) {
-    // The node and its column that are at this position among a node's arguments.
-    let below = |node: NodeId, position: usize| {
-        let columns = |input: NodeId| (0..graph.nodes[input].schema.fields().len()).map(move |at| (input, at));
-        graph.nodes[node].relation.inputs().into_iter().flat_map(columns).nth(position)
-    };
-    let (mut is_unchanged, mut names, mut seen) = (true, BTreeSet::new(), BTreeSet::new());
-    let (mut exprs, mut columns) = (vec![(node, value)], Vec::new());
-    loop {
-        while let Some((node, expr)) = exprs.pop() {
-            if let ExprKind::Column(at) = expr.kind {
-                columns.extend(below(node, at));
-            } else {
-                is_unchanged = false;
-                exprs.extend(expr.children().into_iter().map(|child| (node, child)));
+/// What a value is made from.
+#[derive(Clone, Default)]
+struct Origins<'a> {
+    /// Whether it is just one of them.
+    is_unchanged: bool,
+    columns: BTreeSet<InputColumn>,
+    constants: BTreeSet<&'a str>,
+}
+
+impl<'a> Origins<'a> {
+    /// Of `values` over the columns of these `nodes`.
+    fn of(graph: &'a Graph, nodes: &[NodeId], values: impl IntoIterator<Item = &'a Expr>) -> Self {
+        let (mut found, mut seen, mut pending) =
+            (Self { is_unchanged: true, ..Self::default() }, BTreeSet::new(), vec![]);
+        values.into_iter().for_each(|value| found.add(graph, nodes, value, &mut pending));
+        while let Some((node, at)) = pending.pop() {
+            if !seen.insert((node, at)) {
+                continue;
+            }
+            match &graph.nodes[node].relation {
+                Relation::Input(input) => _ = found.columns.insert((*input, at)),
+                Relation::Values(rows) => found.constants.extend(texts(rows.iter().map(|row| &row[at]))),
+                Relation::Project(below, values) => found.add(graph, &[*below], &values[at], &mut pending),
+                Relation::Aggregate(below, groups) => {
+                    groups.keys.get(at).into_iter().for_each(|key| found.add(graph, &[*below], key, &mut pending));
+                }
+                Relation::Union(inputs) => pending.extend(inputs.iter().map(|&input| (input, at))),
+                Relation::State(table) | Relation::NewestState(table) => {
+                    pending.extend([(graph.state[*table].start, at), (graph.state[*table].next, at)]);
+                }
+                Relation::Carried(table) => {
+                    let table = &graph.carried[*table];
+                    pending.extend(table.update.into_iter().chain([table.start]).map(|node| (node, at)));
+                }
+                other => pending.extend(column_among(graph, &other.inputs(), at)),
             }
         }
-        let Some((node, at)) = columns.pop() else { return (is_unchanged, names) };
-        if !seen.insert((node, at)) {
-            continue;
-        }
-        match &graph.nodes[node].relation {
-            Relation::Input(input) => _ = names.insert(graph.inputs[*input].schema.field(at).name().clone()),
-            Relation::Project(_, values) => exprs.push((node, &values[at])),
-            Relation::Aggregate(_, groups) => exprs.extend(groups.keys.get(at).map(|key| (node, key))),
-            Relation::Union(inputs) => columns.extend(inputs.iter().map(|&input| (input, at))),
-            Relation::State(table) | Relation::NewestState(table) => {
-                columns.extend([(graph.state[*table].start, at), (graph.state[*table].next, at)]);
+        found
+    }
+
+    /// Takes the constants of a `value` over the columns of these `nodes`, and adds its columns to those `pending`.
+    fn add(&mut self, graph: &Graph, nodes: &[NodeId], value: &'a Expr, pending: &mut Vec<(NodeId, usize)>) {
+        let mut parts = vec![value];
+        while let Some(part) = parts.pop() {
+            match &part.kind {
+                ExprKind::Column(at) => pending.extend(column_among(graph, nodes, *at)),
+                ExprKind::Literal(constant) => self.constants.extend(texts([constant])),
+                _ => {
+                    self.is_unchanged = false;
+                    parts.extend(part.children().into_iter().filter(|it| it.data_type != DataType::Boolean));
+                }
             }
-            Relation::Carried(table) => {
-                let table = &graph.carried[*table];
-                columns.extend(table.update.into_iter().chain([table.start]).map(|node| (node, at)));
-            }
-            _ => columns.extend(below(node, at)),
         }
     }
+}
+
+/// The node and its column that are at this `position` among the columns of all these `nodes`.
+fn column_among(graph: &Graph, nodes: &[NodeId], position: usize) -> Option<(NodeId, usize)> {
+    let columns = |&node: &NodeId| (0..graph.nodes[node].schema.fields().len()).map(move |at| (node, at));
+    nodes.iter().flat_map(columns).nth(position)
+}
+
+fn has_texts(value: &Expr) -> bool {
+    value.data_type.is_string() || value.data_type.is_nested()
+}
+
+fn texts<'a>(constants: impl IntoIterator<Item = &'a ScalarValue>) -> impl Iterator<Item = &'a str> {
+    constants.into_iter().filter_map(|it| it.try_as_str()?)
 }

@@ -5,6 +5,7 @@
 mod formats;
 mod packed;
 mod quantiles;
+mod spellings;
 mod texts;
 mod times;
 
@@ -25,6 +26,7 @@ use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImp
 pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
+pub use spellings::spelt_like;
 pub use texts::{has_own_text, to_text, to_text_inside};
 pub use times::{durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals};
 

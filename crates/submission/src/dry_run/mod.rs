@@ -6,6 +6,7 @@
 //! and `predicates.rs` covers the SQL that a run generates for itself. See journal/limits-on-compiling.md.
 
 mod job;
+mod nested_texts;
 mod predicates;
 mod queue;
 mod state_rows;

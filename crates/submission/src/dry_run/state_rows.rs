@@ -21,7 +21,9 @@ use baton_types::{Style, formatter, in_plan, map_leaves, parse_literal};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+use super::nested_texts::take_apart;
+
+pub(super) type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// It is passed over, so that a table that was downloaded can be given back.
 const VERSION: &str = "_version";
@@ -99,7 +101,7 @@ fn of_one_version(mut given: RecordBatch, schema: &SchemaRef) -> Result<RecordBa
 }
 
 /// `part` is what to call a table's columns, or a struct's fields.
-fn check_names(given: &[&String], wanted: &Fields, part: &str) -> Result<()> {
+pub(super) fn check_names(given: &[&String], wanted: &Fields, part: &str) -> Result<()> {
     if let Some(unknown) = given.iter().find(|name| wanted.find(name).is_none()) {
         let names = Vec::from_iter(wanted.iter().map(|field| field.name().as_str())).join(", ");
         return Err(format!("the table has no {part} `{unknown}`; it has: {names}").into());
@@ -144,6 +146,10 @@ fn without_loss(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
             let children = by_name(&given, &children, fields, "field")?;
             Arc::new(StructArray::try_new(fields.clone(), children, values.nulls().cloned())?)
         }
+        (Utf8, List(_) | Map(..) | Struct(_)) => {
+            let texts = values.as_string::<i32>().iter().map(|text| text.filter(|it| !it.is_empty()));
+            without_loss(&take_apart(&texts.collect(), to)?, to)?
+        }
         // A float stands for the digits that it is written with.
         (from, _) if *from == Utf8 || (from.is_floating() && to.is_decimal()) => {
             // Some programs put every field of a CSV file in quotes, also an empty one.
@@ -183,9 +189,6 @@ fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 
 fn parse_each<'a>(texts: impl Iterator<Item = Option<&'a str>>, to: &DataType) -> Result<ArrayRef> {
     let parse = |text: Option<&str>| match text {
-        Some(_) if to.is_nested() => {
-            Err("a list or the like cannot be read from a text; give a Parquet file".to_owned())
-        }
         Some(text) => parse_literal(text, to).ok_or_else(|| format!("`{text}` is no value of the type {to}")),
         None => Ok(new_null_array(to, 1)),
     };

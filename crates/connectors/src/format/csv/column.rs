@@ -10,6 +10,7 @@ use super::{
     evidence::Evidence,
     looks::{Look, advice},
     notation::Notation,
+    numbers::is_digits,
     sheet::Sheet,
     values::Builder,
 };
@@ -30,7 +31,17 @@ impl Column {
     /// Adds a field of the sheet's current row.
     #[inline]
     pub(super) fn read(&mut self, field: &str, sheet: &Sheet) -> Result<()> {
-        self.push(field, &sheet.notation).ok_or_else(|| self.misfit(field.trim(), sheet))
+        let pushed = self.push(field, &sheet.notation).or_else(|| {
+            // Once a column has a blank, pandas writes `5.0`.
+            let whole = field
+                .trim()
+                .strip_suffix('0')?
+                .strip_suffix(['.', ','])
+                .filter(|it| is_digits(it.strip_prefix('-').unwrap_or(it)))?;
+            (self.data_type.is_integer() && sheet.notation.fitting(field.trim()).1.is_some()).then_some(())?;
+            self.builder.push(whole)
+        });
+        pushed.ok_or_else(|| self.misfit(field.trim(), sheet))
     }
 
     /// Adds a value from a source that has another way to write NULL, so that an empty text stays one.

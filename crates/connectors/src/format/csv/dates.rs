@@ -74,7 +74,11 @@ pub(super) fn is_other_date(text: &str) -> bool {
     const FILLERS: &str = "am pm t z utc gmt cet cest est edt cst cdt mst mdt pst pdt st nd rd th of at";
     let is_in = |list: &str, word: &str| list.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     let is_month = |word: &str| word.parse::<Month>().is_ok() || is_in(OTHER_MONTHS, word);
-    let is_filler = |word: &str| word.parse::<Weekday>().is_ok() || is_in(FILLERS, word);
+    let is_zone = |word: &str| {
+        let after_time = text.rsplit_once(':').map_or("", |(_, rest)| rest);
+        (3..=5).contains(&word.len()) && word.bytes().all(|it| it.is_ascii_uppercase()) && after_time.contains(word)
+    };
+    let is_filler = |word: &str| word.parse::<Weekday>().is_ok() || is_in(FILLERS, word) || is_zone(word);
     let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
     let has_day = |part: &str| part.len() < text.len() && !likely_formats(part).is_empty();
     let has_short_numbers = || text.split(|it: char| !it.is_ascii_digit()).all(|it| it.len() <= 2 || is_year(it));

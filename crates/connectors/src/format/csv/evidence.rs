@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use baton_types::{Comparison, Doubt, Suspicion};
+use baton_types::{Comparison, Doubt, Habit, Suspicion};
 
 use super::{
     looks::{Look, advice},
@@ -55,6 +55,8 @@ const CODE: u8 = 1 << 2;
 /// A number has more than digits.
 const FRACTION_OR_SIGN: u8 = 1 << 3;
 const QUOTED_NUMBER: u8 = 1 << 4;
+/// A number is negative, as no code is.
+const NEGATIVE: u8 = 1 << 5;
 
 impl Evidence {
     /// Takes one more field. `file` is the position of its file in the input.
@@ -121,7 +123,9 @@ impl Evidence {
     fn count_number(&mut self, text: &str) -> usize {
         let digits = text.bytes().take_while(u8::is_ascii_digit).count();
         (self.numbers, self.lengths) = (self.numbers + 1, self.lengths | bit(digits));
-        self.traits |= if digits < text.len() { FRACTION_OR_SIGN } else { 0 };
+        if digits < text.len() {
+            self.traits |= FRACTION_OR_SIGN | if undecorated(text).0 { NEGATIVE } else { 0 };
+        }
         digits
     }
 
@@ -171,8 +175,12 @@ impl Evidence {
     }
 
     pub fn data_type(&self) -> DataType {
+        self.likely_types().data_type()
+    }
+
+    fn likely_types(&self) -> Candidates {
         let are_ids = self.numbers > 0 && self.types.has_number() && !self.has(LIKELY_DATE);
-        if are_ids { self.types.without_times() } else { self.types }.data_type()
+        if are_ids { self.types.without_times() } else { self.types }
     }
 
     /// Why the column may be meant to have another type. A stream's later batches may bring any values.
@@ -189,7 +197,8 @@ impl Evidence {
             _ if self.padded_lengths != 0 => {
                 // Codes are filled up to their length. `080` beside `25000` is rather a slip.
                 let has_short = self.lengths & (bit(LEAST_CODE_DIGITS) - 1) != 0;
-                (self.texts == 0 && has_short && self.lengths != self.padded_lengths).then_some(())?;
+                let has_signs = self.has(NEGATIVE) || (self.lengths & bit(0) != 0 && self.texts == 0);
+                (has_signs || (self.texts == 0 && has_short && self.lengths != self.padded_lengths)).then_some(())?;
                 (Suspicion::Numbers, Some(Comparison::Order))
             }
             _ if is_text => {
@@ -214,6 +223,55 @@ impl Evidence {
             refused,
             quoted,
         })
+    }
+
+    /// What later values are to be held against.
+    pub fn habit(&self, is_stream: bool) -> Option<Habit> {
+        match self.data_type() {
+            DataType::Utf8 => (self.texts > 0 && self.numbers + self.dates == 0 && !self.has(CODE))
+                .then(|| Habit::Words(if self.has(SEVERAL_TEXTS) { self.texts } else { 1 })),
+            DataType::Float64 => is_stream.then(|| {
+                let Spellings { padded_scales, scales_by_need, .. } = &self.spellings;
+                let used = scales_by_need.iter().rposition(|&scales| scales != 0).map_or(0, |last| last + 1);
+                Habit::Decimals { padded: *padded_scales, by_need: scales_by_need[..used].into() }
+            }),
+            _ => self.likely_types().are_extreme().then_some(Habit::Extreme),
+        }
+    }
+
+    /// The doubt that these values of a later file raise about a number, whose first batch had this `habit`.
+    /// It fails a run, so unless the column `is_grouped` it takes two spellings of one number.
+    pub fn doubt_of_codes(
+        mut self,
+        column: &str,
+        file: &str,
+        habit: Option<&Habit>,
+        is_grouped: bool,
+    ) -> Option<Doubt> {
+        let spellings = &mut self.spellings;
+        let may_collide = spellings.has_twins()
+            || match habit {
+                Some(Habit::Decimals { padded, by_need }) if is_grouped => {
+                    spellings.follow(*padded, by_need);
+                    spellings.may_collide(false)
+                }
+                _ => false,
+            };
+        let (_, example) = self.example.filter(|_| may_collide)?;
+        let (refused, quoted) = (Some(Comparison::Grouping), Some((example.value.into(), String::new())));
+        Some(Doubt { column: column.into(), file: file.into(), suspicion: Suspicion::Codes, refused, quoted })
+    }
+
+    /// The same about the order of a text, whose first batch had so many `words`.
+    pub fn doubt_of_order(mut self, column: &str, file: &str, words: u64) -> Option<Doubt> {
+        let is_in_order = match self.dates > self.numbers {
+            true => self.types.has_time(),
+            false => self.lengths.is_power_of_two() && self.lengths != bit(0),
+        };
+        (self.numbers + self.dates > self.texts.max(1) && !is_in_order).then_some(())?;
+        (self.types, self.texts) = (Candidates::of(""), self.texts + words);
+        self.traits |= SEVERAL_TEXTS;
+        self.doubt(column, |_| file.into(), true).filter(|doubt| doubt.refuses(Comparison::Order))
     }
 
     /// Whether various texts are over two thirds of the values, even without `margin` of them.
@@ -289,13 +347,23 @@ impl Spellings {
         self.has_odd_exponent |= other.has_odd_exponent;
     }
 
+    /// Adds what a first batch had. Its numbers are not on record, so a new way to write any of them may make a twin.
+    fn follow(&mut self, padded: u64, by_need: &[u64]) {
+        self.may_have_twins |= by_need.iter().all(|scales| scales.count_ones() <= 1);
+        self.padded_scales |= padded;
+        for (own, earlier) in self.scales_by_need.iter_mut().zip(by_need) {
+            (*own, self.scales) = (*own | earlier, self.scales | earlier);
+        }
+    }
+
+    fn has_twins(&self) -> bool {
+        self.may_have_twins && self.scales_by_need.iter().any(|scales| scales.count_ones() > 1)
+    }
+
     /// People type `12` beside `12.50`, so that alone counts only in quotes, or where `12.5` may be there too.
     fn may_collide(&self, is_quoted: bool) -> bool {
         let has_shorter = self.padded_scales != 0 && self.scales.trailing_zeros() < self.padded_scales.ilog2();
-        self.has_odd_exponent
-            || self.padded_scales.count_ones() > 1
-            || (has_shorter
-                && (is_quoted || (self.may_have_twins && self.scales_by_need.iter().any(|it| it.count_ones() > 1))))
+        self.has_odd_exponent || self.padded_scales.count_ones() > 1 || (has_shorter && (is_quoted || self.has_twins()))
     }
 }
 

@@ -31,6 +31,9 @@ pub(super) enum Look {
 
 impl Look {
     pub fn of(text: &str) -> Self {
+        // JavaScript names a moment's zone once more.
+        let moment = text.strip_suffix(')').and_then(|it| it.split_once(" (")).filter(|it| it.0.contains(" GMT"));
+        let text = moment.map_or(text, |(moment, _)| moment);
         let is_error = text.starts_with('#') && (text.ends_with(['!', '?', '#']) || ["#N/A", "#NV"].contains(&text));
         if text.len() > MOST_BYTES {
             return Self::Words;

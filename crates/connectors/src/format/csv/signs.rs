@@ -79,9 +79,9 @@ impl Signs {
         self.is_contradicted |= self.shown & COMMA != 0 && file.shown & POINT != 0;
     }
 
-    /// For a column of numbers whose first batch's signs are not on record. Semicolons and the `file`'s decimal commas stand in.
+    /// For a column of numbers whose first batch's signs are not on record. The `file`'s decimal commas stand in.
     pub(super) fn presume_comma(&mut self, file: &Self) {
-        if file.shown == COMMA << 2 {
+        if file.shown & POINTS == 0 {
             self.shown = file.shown;
         }
     }

@@ -114,6 +114,7 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
     survey.mapping = union.into_mapping();
     for (name, evidence) in &columns {
         survey.doubts.extend(evidence.doubt(name, |file| files[file].path.clone(), spec.path.contains(ITERATION)));
+        survey.habits.extend(evidence.habit(spec.path.contains(ITERATION)).map(|habit| (name.clone(), habit)));
         survey.decimal_signs.extend(evidence.signs.stored().map(|bits| (name.clone(), bits)));
     }
     let suspects = Vec::from_iter(suspects.into_iter().map(|index| &files[index]));
@@ -126,9 +127,9 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
 }
 
 /// Each label gets a doubt. They take the place of the one about the column's type, which they explain.
-fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label }: Totals) {
+fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label, also_in }: Totals) {
     let refused = doubts.iter().find(|it| it.column == column).and_then(|it| it.refused);
-    let quoted = Some((label, String::new()));
+    let quoted = Some((label, also_in.join("\n")));
     doubts.retain(|it| it.column != column || it.suspicion == Suspicion::Totals);
     let others = Vec::from_iter(doubts.iter().filter(|it| it.column == column));
     if others.len() < MOST_DOUBTED_LABELS && others.iter().all(|it| it.quoted != quoted) {
@@ -165,7 +166,7 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
             declared.is_numeric().then(Evidence::default),
         )),
     });
-    let (first, mut rows, mut may_have_totals) = (sheet.records.text.offset(), 0, false);
+    let (first, mut rows, mut watch) = (sheet.records.text.offset(), 0, totals::Watch::default());
     while sheet.advance(end)? {
         for (at, (field, purpose)) in sheet.records.fields()?.zip(&mut uses).enumerate() {
             match purpose {
@@ -179,7 +180,7 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
                 None => {}
             }
         }
-        may_have_totals = may_have_totals || totals::is_suspect(&sheet)?;
+        watch.observe(&sheet)?;
         rows += 1;
     }
     let evidence = |(_, field): &(String, usize)| match uses[*field].take() {
@@ -187,7 +188,7 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
         _ => Evidence::default(),
     };
     let columns = sheet.columns.iter().map(evidence).collect();
-    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns, may_have_totals })
+    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns, may_have_totals: watch.is_suspect() })
 }
 
 /// What is done with the values in one field of each record.

@@ -1,7 +1,7 @@
 //! Finds the rows of a file that are not data: those that sum up others, and those that repeat the header.
 //!
-//! `Total` is also a kind of loss and the name of a firm, so a label alone proves nothing. A file that has one is read again,
-//! to see where the label stands and what its rows add up to.
+//! `Total` is also a kind of loss and the name of a firm, so a label alone proves nothing. A file that has one, or that ends
+//! with a row that lacks what all others have, is read again to see where the label stands and what its rows add up to.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -30,6 +30,11 @@ const WORDS: [&str; 16] = [
     "totaux",
     "summa",
 ];
+/// These count only in a last row that adds up, as a row without a label does.
+const LAST_WORDS: [&str; 11] =
+    ["all", "overall", "alle", "suma", "razem", "toplam", "Итого", "Всего", "合計", "合计", "总计"];
+/// So few rows may add up to the next by chance.
+const FEW_ROWS: u64 = 4;
 const MOST_LABEL_BYTES: usize = 60;
 /// So many labels of a column are told apart, and so many columns may have any.
 const MOST_LABELS: usize = 64;
@@ -42,12 +47,44 @@ const MOST_SMALL_COUNT: f64 = 9.0;
 pub(super) struct Totals {
     pub column: String,
     pub label: String,
+    /// The other columns in which these rows have the same label.
+    pub also_in: Vec<String>,
 }
 
-/// Whether the current row is a reason to [`find`].
+/// Looks in a run of rows for a reason to [`find`].
+#[derive(Default)]
+pub(super) struct Watch {
+    has_label: bool,
+    /// By field, whether some row has been [silent](is_silent) in it.
+    was_silent: Vec<bool>,
+    /// Whether the last row is the first to be so in some field.
+    ends_oddly: bool,
+}
+
+impl Watch {
+    /// Takes the sheet's current row.
+    #[inline]
+    pub fn observe(&mut self, sheet: &Sheet) -> Result<()> {
+        self.has_label = self.has_label || sheet.records.fields()?.any(is_label) || repeats_header(sheet)?;
+        self.was_silent.resize(self.was_silent.len().max(sheet.records.width()), false);
+        self.ends_oddly = false;
+        for (field, was_silent) in sheet.records.fields()?.zip(&mut self.was_silent) {
+            if !*was_silent && is_silent(sheet.notation.text(field)) {
+                (*was_silent, self.ends_oddly) = (true, true);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.has_label || self.ends_oddly
+    }
+}
+
+/// Whether a field names nothing, or everything.
 #[inline]
-pub(super) fn is_suspect(sheet: &Sheet) -> Result<bool> {
-    Ok(sheet.records.fields()?.any(is_label) || repeats_header(sheet)?)
+fn is_silent(text: &str) -> bool {
+    text.is_empty() || LAST_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 
 /// Such as `Total:`, `North Total` or `** Sum of 3 claims`.
@@ -115,6 +152,17 @@ impl Sum {
         rest != 0.0 && (1..=MOST_LEVELS.min(self.count)).any(is_level)
     }
 
+    /// Whether it is no evidence against these rows being totals: it adds up, is empty, or is the same in `all`.
+    fn allows_totals(self, all: Self) -> bool {
+        self.total == 0.0 || self.sums_up(all) || all.total == all.largest * all.count as f64
+    }
+
+    /// Whether these may be the whole numbers up to the largest, without a gap. As ids, 3 is not the sum of 1 and 2.
+    fn is_running(self) -> bool {
+        let count = self.count as f64;
+        !self.has_fractions && 2.0 * self.total == count * (2.0 * self.largest - count + 1.0)
+    }
+
     /// Flags add up by chance. So do small counts and repeated amounts, in a field that most of the file's `rows` leave at zero.
     fn may_be_chance(self, all: Self, rows: u64) -> bool {
         let others = all.nonzero - self.nonzero;
@@ -130,6 +178,9 @@ struct Seen {
     /// Values that are no labels: those that look like numbers or dates, and whether there are others.
     numbers: u64,
     has_texts: bool,
+    /// How many rows are [silent](is_silent) in it, and what the last has.
+    silent: u64,
+    last: String,
     labels: BTreeMap<String, Label>,
     /// By field, over the rows that have any label here.
     labelled: Vec<[Sum; 2]>,
@@ -141,6 +192,8 @@ struct Label {
     last_row: u64,
     /// Whether some row has a value before it.
     is_inside: bool,
+    /// The other fields that have it in all of its rows.
+    also_in: Option<Vec<usize>>,
     /// By field, over its rows.
     sums: Vec<[Sum; 2]>,
 }
@@ -164,6 +217,8 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
         let numbers = Vec::from_iter(sheet.columns.iter().map(|column| amounts(text(column))));
         for (at, (seen, text)) in seen.iter_mut().zip(sheet.columns.iter().map(text)).enumerate() {
             seen.sums.iter_mut().zip(numbers[at]).for_each(|(sum, number)| sum.add(number));
+            seen.silent += u64::from(is_silent(text));
+            text.clone_into(&mut seen.last);
             if is_label(text) && (labelled_columns < MOST_LABELS || !seen.labels.is_empty()) {
                 labelled_columns += usize::from(seen.labels.is_empty());
                 add_row(&mut seen.labelled, &numbers);
@@ -175,6 +230,9 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
                     (label.rows, label.last_row) = (label.rows + 1, rows);
                     label.is_inside |= first.is_some_and(|first| first < at);
                     add_row(&mut label.sums, &numbers);
+                    let others = || (0..sheet.columns.len()).filter(|&other| other != at).collect();
+                    let is_same = |other: &usize| value(&sheet.columns[*other]) == text;
+                    label.also_in.get_or_insert_with(others).retain(is_same);
                 }
             } else if !text.is_empty() && !seen.has_texts {
                 match Look::of(text) {
@@ -185,15 +243,27 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
         }
     }
 
-    let mut found = Vec::from_iter(header.map(|(column, label)| Totals { column, label }));
+    let mut found = Vec::from_iter(header.map(|(column, label)| Totals { column, label, also_in: Vec::new() }));
     for (at, ((column, _), own)) in sheet.columns.iter().zip(&seen).enumerate() {
-        // What comes before a label may be a running number, and 3 is the sum of 1 and 2.
         let any_later = |sums: &[[Sum; 2]], test: &dyn Fn(Sum, Sum) -> bool| {
             let mut later = sums.iter().zip(&seen).skip(at + 1).flat_map(|(sums, all)| sums.iter().zip(all.sums));
             later.any(|(&sum, all)| sum.count > 0 && test(sum, all))
         };
         let is_sum = |sum: Sum, all: Sum| sum.sums_up(all) && !sum.may_be_chance(all, rows);
         let (all_sum_up, is_among_numbers) = (any_later(&own.labelled, &is_sum), own.numbers > 0 && !own.has_texts);
+        // Ids tend to stand before a label, and a kind of loss after the amounts. So there it takes more evidence.
+        let on_the_left = |sums: &[[Sum; 2]], is_bare: bool| {
+            (0..2).any(|sign| {
+                let fields = || sums.iter().zip(&seen).map(|(sums, all)| (sums[sign], all.sums[sign]));
+                let repeats = |sum: Sum, all: Sum| is_bare && rows == 2 && 2.0 * sum.total == all.total;
+                let is_unanimous = fields().all(|(sum, all)| sum.allows_totals(all));
+                let mut amounts = fields().take(at).filter(|(sum, all)| sum.total != 0.0 && !all.is_running());
+                amounts.any(|(sum, all)| match is_unanimous {
+                    true => is_sum(sum, all) || (repeats(sum, all) && sum.largest > MOST_SMALL_COUNT),
+                    false => is_sum(sum, all) && is_bare && !is_later && sum.largest > MOST_SMALL_COUNT,
+                })
+            })
+        };
         for (text, label) in &own.labels {
             let any = |test: &dyn Fn(Sum, Sum) -> bool| any_later(&label.sums, test);
             let is_large = if is_later {
@@ -210,14 +280,43 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
                 any(&|sum, _| sum.largest > 1.0) && !any(&|sum, all| sum.total != 0.0 && !sum.sums_up(all));
             if all_sum_up
                 || any(&is_sum)
+                || on_the_left(&label.sums, is_bare(text))
+                || on_the_left(&own.labelled, false)
                 || (is_bare(text) && is_unanimous)
                 || (is_placed && spec.declared(column).is_none())
             {
-                found.push(Totals { column: column.clone(), label: text.clone() });
+                let also_in = label.also_in.iter().flatten().map(|&other| sheet.columns[other].0.clone()).collect();
+                found.push(Totals { column: column.clone(), label: text.clone(), also_in });
             }
         }
     }
+    if !seen.iter().any(|it| is_label(&it.last)) {
+        found.extend(last_row_without_label(&sheet, &seen, rows));
+    }
     Ok(found)
+}
+
+/// As a spreadsheet's AutoSum makes it: it adds up, has no text, and is silent where no other row is.
+fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Totals> {
+    let has_text = |it: &Seen| !is_silent(&it.last) && amounts(&it.last) == [None; 2];
+    let adds_up = |sign: usize| {
+        let mut fields = seen.iter().map(|it| {
+            let mut last = Sum::default();
+            last.add(amounts(&it.last)[sign]);
+            (last, it.sums[sign])
+        });
+        let is_unanimous =
+            fields.clone().all(|(last, all)| last.count == 0 || (last.allows_totals(all) && !all.is_running()));
+        fields.any(|(last, all)| {
+            let is_telling = is_unanimous || all.nonzero - last.nonzero > FEW_ROWS;
+            is_telling && last.sums_up(all) && !last.may_be_chance(all, rows) && !all.is_running()
+        })
+    };
+    (!seen.iter().any(has_text) && (0..2).any(adds_up)).then_some(())?;
+    let silent = sheet.columns.iter().zip(seen).filter(|(_, it)| it.silent == 1 && is_silent(&it.last));
+    let label = silent.clone().map(|(_, it)| &it.last).max()?;
+    let mut columns = silent.filter(|(_, it)| it.last == *label).map(|((name, _), _)| name.clone());
+    Some(Totals { column: columns.next()?, label: label.clone(), also_in: columns.collect() })
 }
 
 fn add_row(sums: &mut Vec<[Sum; 2]>, numbers: &[[Option<f64>; 2]]) {

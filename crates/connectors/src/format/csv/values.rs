@@ -62,6 +62,11 @@ impl Candidates {
         self.0 & (WITH_OFFSET | WITHOUT_OFFSET) != 0
     }
 
+    /// Whether they are numbers that no `DOUBLE` holds, or times that nanoseconds do not reach.
+    pub fn are_extreme(self) -> bool {
+        (self.has_number() && self.0 & FLOAT == 0) || (self.has_time() && self.0 & NANOSECONDS == 0)
+    }
+
     pub fn without_numbers(self) -> Self {
         Self(self.0 & !NUMBERS)
     }
