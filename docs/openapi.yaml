@@ -532,7 +532,7 @@ components:
       type: object
       properties:
         cluster: {type: string, description: The cluster's identity.}
-        revocation: {type: integer, description: "The number of the name's last revocation, or 0."}
+        revocation: {type: integer, description: "The number of the last revocation that concerns the name, or 0."}
     ClusterFacts:
       type: object
       properties:
@@ -589,7 +589,7 @@ components:
       required: [name, up_to_ms]
       properties:
         name: {type: string}
-        up_to_ms: {type: integer, description: "Tokens made up to this moment, in milliseconds since 1970."}
+        up_to_ms: {type: integer, description: "Now, in milliseconds since 1970. The same again revokes no newer token."}
     Submit:
       type: object
       required: [id, workflow, data]

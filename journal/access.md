@@ -74,8 +74,8 @@ not synced. A line survives the death of the process, but perhaps not a power cu
 ## Groups
 
 Groups are in the signed token, so that a worker can judge a request without a catalog quorum, and taking a group away is
-the revocation that there already was. Restrictions are options of the worker, like `--allow-data`. Keeping them in the
-catalog would spare a restart, but a catalog that came back empty would then have to be kept from opening everything.
+the revocation that there already was. Restrictions are options of the worker, like `--allow-data`, and
+[each worker heeds those of all](bugs/R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md).
 
 The harder question is what a run's record should hold.
 

@@ -40,10 +40,11 @@ def test_every_route_that_needs_a_token_is_audited(secured):
 def test_a_submission_is_audited_before_it_is_even_checked(secured):
     """The worker cannot get on with it, as the catalog is frozen. Then the worker dies."""
     catalog, worker = secured.nodes("catalog")[0]["pid"], secured.nodes("worker")[0]["pid"]
+    ann = secured.token("ann")
     os.kill(catalog, signal.SIGSTOP)
     body = {"id": "x\n\x1b[2J\u202e" + "y" * 9999, "workflow": "Mrs Claimant", "data": str(secured.data)}
     with ThreadPoolExecutor() as pool:
-        pool.submit(secured.request, "POST", "/v1/runs", secured.token("ann"), body)
+        pool.submit(secured.request, "POST", "/v1/runs", ann, body)
         (line,) = wait_for("its line", lambda: audited(secured, message="change"))
         os.kill(worker, signal.SIGKILL)
     assert (line["by"], line["data"]) == ("ann", str(secured.data)) and line["workflow"].startswith("12 bytes")

@@ -11,7 +11,7 @@ import oracle
 from harness import Cluster, baton, wait_for
 from harness.postgres import Postgres
 from harness.seaweed import Seaweed
-from harness.secured import SecuredCluster, request
+from harness.secured import SecuredCluster, request, token_of_no_cluster
 from test_postgres import delivery, fed_run, wait_for_reason
 
 # Its sink is in files of several parts, and it keeps replacing the files of its carried table.
@@ -71,7 +71,7 @@ def test_a_working_cluster_is_restored_from_s3_with_what_it_had_saved(tmp_path):
 def test_a_second_backup_copies_only_what_is_new_and_damage_costs_only_its_run(tmp_path):
     place = tmp_path / "backups"
     with SecuredCluster(tmp_path, 2) as old:
-        eve, ann = old.token("eve", "--cluster", "nowhere"), old.token("ann")
+        eve, ann = token_of_no_cluster(old.authority, "eve"), old.token("ann")
         old.command("revoke", "eve")
         submit(old, tmp_path, FAILING, "first", old.data)
         old.wait_for_phase("first", "failed")

@@ -66,12 +66,13 @@ def test_start_add_drain_and_replace(tmp_path):
     with Processes() as processes:
         *first, added = [Machine(tmp_path, host, members, processes) for host in hosts]
         admin = Client(",".join(f"{host}:7420" for host in hosts), 4)
-        token = baton("token", "me", "--admin", "--dir", tmp_path / "fleet").stdout.strip()
-        admin.env = os.environ | {"BATON_CA": str(tmp_path / "fleet/ca.pem"), "BATON_TOKEN": token}
 
         def start(newcomers, workers):
             for machine in newcomers:
                 machine.start()
+            words = ["token", "me", "--admin", "--dir", tmp_path / "fleet", "--cluster", admin.addresses]
+            token = wait_for("a token", lambda: baton(*words, check=False).stdout.strip())
+            admin.env = os.environ | {"BATON_CA": str(tmp_path / "fleet/ca.pem"), "BATON_TOKEN": token}
             listed = lambda: admin.command("status", "--workers", "--json", check=False).stdout  # noqa: E731
             wait_for("the workers", lambda: listed().count('"up":true') == workers)
 

@@ -18,7 +18,7 @@ from harness import BATON, Cluster, Processes, baton, wait_for
 from harness.feed import FedRun
 from harness.other_host import on_host
 from harness.s3 import S3, Proxy
-from harness.secured import SecuredCluster, request
+from harness.secured import SecuredCluster, request, token_of_no_cluster
 
 
 @pytest.fixture(scope="module")
@@ -77,7 +77,7 @@ def test_bad_tokens(secured, stranger):
     claims, signature = secured.token("ann").removeprefix("baton_").split(".")
     promoted = json.loads(base64.urlsafe_b64decode(claims + "==")) | {"admin": True}
     promoted = base64.urlsafe_b64encode(json.dumps(promoted).encode()).decode().rstrip("=")
-    foreign = baton("token", "ann", "--admin", "--dir", stranger.parents[1]).stdout.strip()
+    foreign = token_of_no_cluster(stranger.parents[1], "ann", admin=True)
     for token, why in [
         (None, "needs a token"),
         ("secret", "not one of this fleet's"),

@@ -1,18 +1,26 @@
-# S9: a revoked token works again (K17, K18)
+# S9: a revoked token worked again (K17, K18)
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
-**How it showed.** A token that was made while no cluster answered works again on empty folders, and also once its date has come if a fast clock made
-it. Any token works again if the catalog is lost, and the only workers that knew of its revocation are forgotten.
+**How it showed.** A token that was made while no cluster answered worked again on empty folders, and also once its date had come if a fast clock
+had made it. Any token worked again if the catalog was lost, and the only workers that knew of its revocation were forgotten or came back empty.
 
-**Cause.** A token without a scope is taken by every cluster of its authority, and is revoked by its date alone. Once `forget` has opened the catalog,
-all older tokens count again.
+**Cause.** A token without a scope was taken by every cluster of its authority, and was revoked by its date alone. Once the catalog had opened,
+all older tokens counted again.
 
-**Fix.** None has been attempted yet. `baton token` could make no token without a scope, but for a recovery. A `forget` that may lose a revocation
-could end all older tokens.
+**Fix.** A revocation's number is the count of the catalog's term and then the moment. So it is above every date, and the start of a term is above
+every earlier revocation, even a lost one. The name `*` stands for everyone. It is revoked when a cluster is founded, and when the catalog opens
+without `f + 2` machines' disks, which are all that a confirmed write need be on. `baton token` makes no token unless the cluster answers. A closed
+catalog can answer it, and the group that `forget` asks for holds a scope too. `baton up --secure` makes its admin's token once the cluster is ready.
 
-**Test.** The three tests in `tests/test_open_leaks.py` whose names begin with `test_a_token`, expected to fail.
+**Test.** `tests/test_cluster_rights.py`, and `assert_no_date_outlasts_a_revocation` in `tests/formats/test_formats.py`.
 
-**Cost.** None so far.
+**Cost.** No token can be made before a cluster is founded, or without a catalog quorum. After such an opening everyone needs a new token, even if
+the catalog's disk was current, as nothing can show that. A cluster of an earlier release still takes its tokens of no cluster, until their names
+are revoked. A worker of such a release knows nothing of `*`, and cannot revoke a token that was made while the catalog was closed.
+Two openings that each forget all of the other's workers can have the same count; the run records are then lost too.
+
+**Attempts that failed.** None was built. A token that is made before the founding cannot be bound: no cluster can tell that it is the first.
+To end all tokens at every `forget` would lock a fleet out for one dead machine.

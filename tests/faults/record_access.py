@@ -8,6 +8,7 @@ line for each command. This file needs only Python's standard library and the ba
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -19,6 +20,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+
+from harness.secured import token_of_no_cluster
 
 WORKFLOW = """
 inputs: {providers: providers/}
@@ -35,15 +38,20 @@ class Access:
         (workflow := scratch / "small.yaml").write_text(WORKFLOW)
         self.submission = [workflow, "--data", options.data]
         self.baton("certs", "--dir", scratch / "foreign", "nowhere")
-        self.tokens = {"nobody": None, "forger": self.token("owner", "--admin", authority=scratch / "foreign")}
+        self.tokens = {"nobody": None, "forger": token_of_no_cluster(scratch / "foreign", "owner", admin=True)}
         self.tokens |= {"owner": self.token("owner"), "other": self.token("other"), "admin": self.token("a", "--admin")}
         self.revoked, self.deleted = [], []
 
     def baton(self, *arguments, **how):
         return subprocess.run([self.options.baton, *arguments], capture_output=True, text=True, timeout=60, **how)
 
-    def token(self, *arguments, authority=None):
-        return self.baton("token", *arguments, "--dir", authority or self.options.authority).stdout.strip()
+    def token(self, *arguments):
+        """Asks until the fleet answers."""
+        words = ["token", *arguments, "--dir", self.options.authority, "--cluster", self.options.nodes]
+        while not self.stop.wait(0.1):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                if token := self.baton(*words).stdout.strip():
+                    return token
 
     def ask(self, who, op, about, *arguments):
         node = self.random.choice(self.options.nodes.split(","))

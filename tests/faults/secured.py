@@ -19,7 +19,21 @@ class SecuredFleet(Fleet):
         super().__init__(folder, *size, **settings)
         self.authority, self.data, self.binary = self.folder / "authority", data, self.folder / "baton"
         baton("certs", "--dir", self.authority, *(node.host for node in self.nodes))
-        self._token = baton("token", "ann", "--dir", self.authority).stdout.strip()
+        self.use_token("none-yet")
+
+    def token(self, *options, **how):
+        """Waits for a worker that can say what it must name."""
+        words = ["token", *options, "--dir", self.authority, "--cluster", self.addresses]
+        return wait_for("a token", lambda: baton(*words, binary=self.binary, check=False, **how).stdout.strip())
+
+    def wait_for_workers(self):
+        if self._token == "none-yet":
+            self.wait_until_ready()
+            self.use_token(self.token("ann"))
+        super().wait_for_workers()
+
+    def use_token(self, token):
+        self._token = token
         variables = (f"{name}={value}" for name, value in self.credentials().items())
         command = [*self.network.enter(), "env", *variables, str(BATON)]
         self.binary.write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')

@@ -84,10 +84,12 @@ def test_a_copy_of_the_catalog_and_two_of_three_workers(kind, original, tmp_path
             kill(live.nodes)
             start(live.workers[1:] + (live.members if original == "recovers" else []))
 
+        if kind == "secured":
+            copy.use_token(live.credentials()["BATON_TOKEN"])
         start(copy.nodes)
         wait_for("the copy to say whom it waits for", lambda: copy.logged(f"{OUTSIDE}: {absent.name}"))
         if kind == "secured":
-            token = baton("token", "root", "--admin", "--dir", copy.authority).stdout.strip()
+            token = copy.token("root", "--admin")
             wait_for("it to be forgotten", lambda: copy.forget_in_recovery(token, copy.workers, absent).returncode == 0)
         else:
             copy.command("forget", absent.name)

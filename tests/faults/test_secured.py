@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from harness import BATON, baton, wait_for
+from harness import BATON, wait_for
 
 from .fleet import kill, start
 from .secured import SecuredFleet
@@ -55,9 +55,7 @@ def test_a_revocation_outlives_the_catalog_and_the_worker_that_took_it(claims, t
                 [BATON, *arguments, "--cluster", nodes], env=variables, capture_output=True, text=True
             )
 
-        admin, eve = (
-            baton("token", *who, "--dir", fleet.authority).stdout.strip() for who in (["root", "--admin"], ["eve"])
-        )
+        admin, eve = fleet.token("root", "--admin"), fleet.token("eve")
         assert command(admin, [taker], "revoke", "eve").returncode == 0
         kill(fleet.nodes)
         member.wipe()

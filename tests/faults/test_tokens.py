@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import BATON, baton, wait_for
+from harness import BATON, wait_for
 from harness.client import Client
 from harness.feed import FedRun
 from harness.other_host import on_host
@@ -33,7 +33,7 @@ def restart(worker, variables):
 
 def holder(fleet, *options, **makers_variables):
     """A client with a new token, which asks the workers in order."""
-    token = baton("token", *options, "--dir", fleet.authority, env=os.environ | makers_variables).stdout.strip()
+    token = fleet.token(*options, env=os.environ | makers_variables)
     client = Client(fleet.addresses, fleet.width)
     client.env = os.environ | fleet.credentials() | {"BATON_TOKEN": token}
     return client

@@ -14,6 +14,7 @@ from faults.network import Namespaces
 from harness import BATON, find, wait_for
 from harness.client import ENDED
 from harness.command import assert_no_panic
+from harness.secured import token_of_no_cluster
 
 from .host import DATA, HOME, KINDS, TOKEN_DAYS, Host
 
@@ -49,8 +50,7 @@ def renew_certificates(host):
     if host.facts["tokens"]:
         (host.own / "cluster/security/ca.pem").unlink()
         host.baton("certs", "--dir", host.cluster / "security", "127.0.0.1,localhost")
-        admin = host.baton("token", "admin", "--admin", "--dir", host.cluster / "security")
-        (host.own / "cluster/security/admin.token").write_text(admin.stdout)
+        (host.own / "cluster/security/admin.token").unlink()
 
 
 def listed(host):
@@ -78,6 +78,14 @@ def assert_tokens_hold(host):
             refusal = "expired" if host.age_days > TOKEN_DAYS else "revoked" if name == "revoked" else None
             done = host.baton("status", "--cluster", address, "--timeout", 120, check=not refusal, **access)
             assert not refusal or (done.returncode == 1 and refusal in done.stderr), done.output
+
+
+def assert_no_date_outlasts_a_revocation(host):
+    token = token_of_no_cluster(host.own / "cluster/security", "early", ahead_s=3)
+    host.command("revoke", "early")
+    time.sleep(3)
+    access = {"BATON_TOKEN": token}
+    assert "revoked" in host.baton("status", "--cluster", host.cluster, check=False, **access).stderr
 
 
 def assert_shown(host):
@@ -135,6 +143,8 @@ def test_an_upgrade_keeps_everything(host):
     host.up()
     assert_tokens_hold(host)
     assert_all_is_kept(host)
+    if host.facts["tokens"]:
+        assert_no_date_outlasts_a_revocation(host)
 
 
 def test_a_run_whose_end_has_no_date_is_not_deleted_for_its_age(host):

@@ -16,6 +16,7 @@ class Cluster(Client):
         super().__init__(self.file, workers)
         self.options = ["--workers", workers, "--threads", threads, *options]
         self.processes = Processes(**variables)
+        self.by_hand = []
 
     def __enter__(self):
         try:
@@ -29,6 +30,9 @@ class Cluster(Client):
         if failure:
             self.processes.kill()
             return
+        for process in self.by_hand:
+            process.kill()
+            process.wait()
         with self.processes:
             baton("down", "--dir", self.folder)
         assert_no_panic(self.folder / "logs")

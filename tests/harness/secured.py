@@ -1,10 +1,14 @@
 """A cluster from `baton up --secure`, its analysts, and bare HTTP."""
 
+import base64
 import http.client
 import json
 import os
 import ssl
+import time
 from pathlib import Path
+
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .client import Client
 from .cluster import Cluster
@@ -31,6 +35,19 @@ def request(address, method, path, *, ca=None, token=None, body=None, headers=No
     is_json = answer.content and answer.headers.get_content_type() == "application/json"
     answer.json = json.loads(answer.content) if is_json else None
     return answer
+
+
+def token_of_no_cluster(authority, name, admin=False, ahead_s=0):
+    """Such as releases below feature level 13 made if none answered."""
+
+    def text(contents):
+        return base64.urlsafe_b64encode(contents).decode().rstrip("=")
+
+    at_ms = int(1000 * (time.time() + ahead_s))
+    claims = {"name": name, "admin": admin, "issued_at_ms": at_ms, "expires_at_ms": at_ms + 86_400_000}
+    signed = f"baton_{text(json.dumps(claims).encode())}"
+    key = load_pem_private_key(Path(authority, "tokens.key").read_bytes(), None)
+    return f"{signed}.{text(key.sign(signed.encode()))}"
 
 
 class SecuredCluster(Cluster):

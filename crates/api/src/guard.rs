@@ -3,12 +3,12 @@
 //! The routes have no state. A handler gets its [`Worker`] only from [`admit`], after the request is in the audit log,
 //! and that handle shows only what the caller may read. So a new route cannot forget either.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
-    body::to_bytes,
+    body::{Bytes, to_bytes},
     extract::{Request, State},
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -18,25 +18,36 @@ use baton_protocol::{
     access::{Clearance, Restrictions},
     view::Refusal,
 };
-use baton_security::{Bearer, Credentials, now_ms};
+use baton_security::{Bearer, Credentials, ISSUER, Recovery, now_ms};
 use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     answer::{Answer, Refused, within_room},
     audit::{Audit, Event, Kind},
     describe,
     in_progress::InProgress,
+    restricted::Restricted,
     revoked::Revoked,
 };
 
 const FORGET: &str = "/v1/workers/{name}/forget";
 const REVOKE: &str = "/v1/tokens/revoke";
+const SCOPE: &str = "/v1/tokens/scope";
+
+/// For how long a read may be judged without a new revocation or restriction.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A thousand idle workers then ask the catalog 50 times a second.
+const IDLE_GAP: Duration = Duration::from_secs(60);
 
 /// What a secured worker needs to judge tokens.
 pub struct Guard {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) revoked: Revoked,
-    restrictions: Arc<Restrictions>,
+    pub(crate) restricted: Restricted,
+    /// When the last successful refresh of both began.
+    fresh_at: Mutex<Option<Instant>>,
 }
 
 /// The state of [`admit`].
@@ -76,13 +87,45 @@ impl Caller {
 }
 
 impl Guard {
-    /// Keeps to the revocations that `worker` knows of.
+    /// Keeps to the revocations that `worker` knows of, to these `restrictions`, and to those of the other workers.
     pub async fn start(credentials: Arc<Credentials>, restrictions: Restrictions, worker: Worker) -> Arc<Self> {
-        let revoked = Revoked::load(worker).await;
-        let guard = Arc::new(Self { credentials, revoked, restrictions: restrictions.into() });
-        let kept = guard.clone();
-        tokio::spawn(async move { kept.revoked.keep_in_step().await });
+        worker.guard_links_into(&restrictions);
+        let (restricted, revoked) =
+            (Restricted::new(worker.clone(), restrictions), Revoked::load(worker.clone()).await);
+        let guard = Arc::new(Self { credentials, revoked, restricted, fresh_at: Mutex::default() });
+        tokio::spawn(guard.clone().keep_in_step(worker));
         guard
+    }
+
+    /// Also for a worker that nobody asks anything, as it may come to answer without the catalog.
+    async fn keep_in_step(self: Arc<Self>, worker: Worker) {
+        while timeout(STALE_AFTER, worker.ready()).await.is_err() && self.refresh().await.is_err() {}
+        loop {
+            let (declared, refreshed) = tokio::join!(self.restricted.declare(), self.refresh());
+            sleep(if declared.and(refreshed).is_ok() { IDLE_GAP } else { STALE_AFTER }).await;
+        }
+    }
+
+    async fn refresh(&self) -> Result<(), Refusal> {
+        let began = Instant::now();
+        let (revoked, restricted) = tokio::join!(self.revoked.refresh(), self.restricted.refresh());
+        revoked.and(restricted).map(|()| *self.fresh_at.lock() = Some(began))
+    }
+
+    async fn refresh_if_stale(&self) -> Result<(), Refusal> {
+        let is_fresh = self.fresh_at.lock().is_some_and(|at| at.elapsed() < STALE_AFTER);
+        if is_fresh && !self.restricted.is_in_flux() { Ok(()) } else { self.refresh().await }
+    }
+
+    /// Refuses a token that is known not to count for this route.
+    fn check(&self, bearer: &Bearer, route: &str) -> Result<(), Refusal> {
+        match (bearer.name.as_str(), route) {
+            (ISSUER, SCOPE) => Ok(()),
+            (ISSUER, _) => Err(Refusal::Unauthenticated("the token is only for making others".into())),
+            // `allow_change` judges it.
+            (_, FORGET) if Recovery::among(&bearer.groups).is_some() => Ok(()),
+            _ => self.revoked.check(bearer),
+        }
     }
 
     /// Whose token the request has. It may have been revoked.
@@ -97,41 +140,79 @@ impl Guard {
 
     /// Refuses a change unless the token still counts, by every revocation that has been acknowledged.
     async fn allow_change(&self, bearer: &Bearer, route: &str) -> Result<(), Refusal> {
-        let refreshed = self.revoked.refresh().await;
-        self.revoked.check(bearer)?;
+        let refreshed = self.refresh().await;
+        self.check(bearer, route)?;
         bearer.check_expiry(now_ms()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
         match refreshed {
-            Err(refusal) if !needs_fresh_list(route) => match self.revoked.recovering_term().await? {
-                Some(term) => check_made_in(term, bearer),
-                None => Err(refusal),
-            },
-            refreshed => refreshed,
+            Err(refusal) if !needs_fresh_list(route) => {
+                let (term, least) = self.revoked.recovering_term().await?.ok_or(refusal)?;
+                check_made_in(&Recovery { term, scope: self.revoked.known_scope(&bearer.name, least).ok() }, bearer)
+            }
+            refreshed => self.revoked.check(bearer).and(refreshed),
         }
     }
 
-    /// Serves a request, unless the newest list of revocations has its token.
+    /// Serves a request by the newest restrictions, unless the newest list of revocations has its token.
     async fn serve(
-        &self,
-        bearer: &Bearer,
+        self: &Arc<Self>,
+        (bearer, worker): (&Bearer, &Worker),
         (kind, route): (Kind, &str),
-        request: Request,
-        next: Next,
+        request: Pending,
     ) -> Result<Response, Refusal> {
+        let run = |restrictions| request.run(self.worker_for(worker, bearer, route, restrictions));
         if kind == Kind::Change {
             self.allow_change(bearer, route).await?;
-            let response = next.run(request).await;
+            let response = run(self.restricted.in_force()).await;
             // These answers tell nothing of any run, and admins may revoke their own tokens.
             if response.status() != StatusCode::SERVICE_UNAVAILABLE && ![FORGET, REVOKE].contains(&route) {
                 // A change that has been made is not refused for want of a fresh list.
-                let _ = self.revoked.refresh_if_stale().await;
+                let _ = self.refresh_if_stale().await;
                 self.revoked.check(bearer)?;
             }
             return Ok(response);
+        } else if bearer.name == ISSUER {
+            return Ok(run(self.restricted.in_force()).await);
         }
-        let answer =
-            with_fresh_list(next.run(request), || self.revoked.refresh_if_stale(), self.revoked.canvass()).await;
-        self.revoked.check(bearer)?;
-        answer
+        loop {
+            let restrictions = self.restricted.in_force();
+            let canvass = async { self.revoked.canvass().await && (bearer.admin || self.restricted.has_read()) };
+            let answer = with_fresh_list(run(restrictions.clone()), || self.refresh_if_stale(), canvass).await;
+            self.revoked.check(bearer)?;
+            if bearer.admin || restrictions == self.restricted.in_force() {
+                return answer;
+            }
+        }
+    }
+
+    fn worker_for(
+        self: &Arc<Self>,
+        worker: &Worker,
+        bearer: &Bearer,
+        route: &str,
+        restrictions: Arc<Restrictions>,
+    ) -> Worker {
+        let clearance = Clearance { restrictions, groups: (!bearer.admin).then(|| bearer.groups.as_slice().into()) };
+        let (guard, bearer, route) = (self.clone(), bearer.clone(), Arc::<str>::from(route));
+        let permission = move || {
+            let (guard, bearer, route) = (guard.clone(), bearer.clone(), route.clone());
+            async move { guard.allow_change(&bearer, &route).await }.boxed()
+        };
+        worker.for_client(clearance, Arc::new(permission))
+    }
+}
+
+/// A request on its way to its handler.
+struct Pending {
+    head: Parts,
+    body: Bytes,
+    next: Next,
+}
+
+impl Pending {
+    async fn run(&self, worker: Worker) -> Response {
+        let mut request = Request::from_parts(self.head.clone(), self.body.clone().into());
+        request.extensions_mut().insert(worker);
+        self.next.clone().run(request).await
     }
 }
 
@@ -142,15 +223,14 @@ fn needs_fresh_list(route: &str) -> bool {
 
 /// Any older token may have been revoked, with only the workers that it would forget to say so. One that names the term
 /// was made after that began, whatever the clocks say, and no revocation is acknowledged until the term has recovered.
-fn check_made_in(term: u64, bearer: &Bearer) -> Result<(), Refusal> {
-    let group = format!("recovery-{term:x}");
+fn check_made_in(recovery: &Recovery, bearer: &Bearer) -> Result<(), Refusal> {
     Caller(Some(bearer.clone())).must_be_admin("declare a worker gone")?;
-    if bearer.groups.contains(&group) {
+    if Recovery::among(&bearer.groups).is_some_and(|named| named.term == recovery.term) {
         return Ok(());
     }
     Err(Refusal::Forbidden(format!(
         "the catalog has restarted and cannot tell yet which tokens are revoked, so this needs a new one. \
-         Set BATON_TOKEN to that of `baton token {} --admin --days 1 --groups {group} --dir AUTHORITY`",
+         Set BATON_TOKEN to that of `baton token {} --admin --days 1 --groups {recovery} --dir AUTHORITY`",
         bearer.name
     )))
 }
@@ -186,23 +266,12 @@ impl Gate {
     }
 
     /// Puts the caller's name into `event`, also if their token has been revoked.
-    fn sign_in(&self, headers: &HeaderMap, event: &mut Event) -> Result<Caller, Refusal> {
+    fn sign_in(&self, head: &Parts, event: &mut Event) -> Result<Caller, Refusal> {
         let Some(guard) = &self.guard else { return Ok(Caller(None)) };
-        let bearer = guard.identify(headers)?;
+        let bearer = guard.identify(&head.headers)?;
         event.by = Some((bearer.name.clone(), bearer.issued_at_ms));
-        guard.revoked.check(&bearer)?;
+        guard.check(&bearer, describe::route(head))?;
         Ok(Caller(Some(bearer)))
-    }
-
-    fn worker_for(&self, caller: &Caller, route: &Arc<str>) -> Worker {
-        let Some((guard, bearer)) = self.guard.clone().zip(caller.0.clone()) else { return self.worker.clone() };
-        let groups = caller.confined_to().map(|_| caller.groups().into());
-        let (clearance, route) = (Clearance { restrictions: guard.restrictions.clone(), groups }, route.clone());
-        let permission = move || {
-            let (guard, bearer, route) = (guard.clone(), bearer.clone(), route.clone());
-            async move { guard.allow_change(&bearer, &route).await }.boxed()
-        };
-        self.worker.for_client(clearance, Arc::new(permission))
     }
 }
 
@@ -211,7 +280,7 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     let (mut head, body) = request.into_parts();
     let slot: Arc<Slot> = head.extensions.remove().expect("the server adds it");
     let mut event = describe::event(&head, slot.caller());
-    let caller = match gate.sign_in(&head.headers, &mut event) {
+    let caller = match gate.sign_in(&head, &mut event) {
         Ok(caller) => caller,
         Err(refusal) => {
             (event.kind, event.details.reason) = (Kind::FailedSignIn, Some(refusal.to_string()));
@@ -227,18 +296,17 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
     describe::add_body(&mut event.details, &head, &body);
     let has_line = gate.audit.record_before_serving(&event).await?;
 
-    let route = Arc::from(describe::route(&head));
+    let route = describe::route(&head).to_owned();
     let has_gone = head.extensions.remove().expect("the router adds it");
-    let worker = gate.worker_for(&caller, &route).for_request(caller.name().unwrap_or_default(), has_gone);
-    head.extensions.insert(worker.clone());
+    let worker = gate.worker.clone().for_request(caller.name().unwrap_or_default(), has_gone);
     head.extensions.insert(caller.clone());
     let outcome = async {
         event.must_be_shown_whole()?;
         let _permit = gate.in_progress.begin(caller.name(), body.len())?;
-        let request = Request::from_parts(head, body.into());
+        let request = Pending { head, body, next };
         match gate.guard.as_ref().zip(caller.0.as_ref()) {
-            Some((guard, bearer)) => guard.serve(bearer, (event.kind, &route), request, next).await,
-            None => Ok(next.run(request).await),
+            Some((guard, bearer)) => guard.serve((bearer, &worker), (event.kind, &route), request).await,
+            None => Ok(request.run(worker.clone()).await),
         }
     };
     let mut response = worker.account().payer().charge_future(outcome).await.map_err(Refused).into_response();

@@ -16,6 +16,7 @@ mod in_progress;
 mod metrics;
 mod public;
 mod render;
+mod restricted;
 mod review;
 mod revoked;
 mod routes;

@@ -2,22 +2,14 @@
 //!
 //! The worker keeps the list safe. This is a copy of it that can be checked without waiting.
 
-use std::time::Duration;
-
 use baton_frontend::Worker;
 use baton_protocol::{
-    access::Revocations,
+    access::{EVERYONE, Revocations},
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, Scope, is_valid_name, now_ms};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
 
-/// For how long after its revocation a token may still read.
-const STALE_AFTER: Duration = Duration::from_secs(1);
-
-/// A thousand idle workers then ask the catalog 17 times a second.
-const IDLE_GAP: Duration = Duration::from_secs(60);
 const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1000;
 
 /// Keeps the list within one entry of the catalog, as a name has at most 64 bytes.
@@ -26,13 +18,11 @@ const MAX_NAMES: usize = 10_000;
 pub(crate) struct Revoked {
     worker: Worker,
     list: Mutex<Revocations>,
-    /// When the last successful refresh began.
-    fresh_at: Mutex<Option<Instant>>,
 }
 
 impl Revoked {
     pub async fn load(worker: Worker) -> Self {
-        Self { list: worker.known_revocations().await.into(), worker, fresh_at: Mutex::default() }
+        Self { list: worker.known_revocations().await.into(), worker }
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
@@ -41,14 +31,31 @@ impl Revoked {
         if bearer.scope.as_ref().is_some_and(|scope| self.worker.identity().is_ok_and(|own| own != scope.cluster)) {
             return refuse("was made for another cluster");
         }
-        let is_revoked = self.list.lock().get(&bearer.name).is_some_and(|&last| bearer.is_revoked_by(last));
-        if is_revoked { refuse("has been revoked") } else { Ok(()) }
+        let is_revoked_for = |name: &str| self.list.lock().get(name).is_some_and(|&last| bearer.is_revoked_by(last));
+        match &bearer.scope {
+            _ if is_revoked_for(&bearer.name) => refuse("has been revoked"),
+            _ if !is_revoked_for(EVERYONE) => Ok(()),
+            Some(_) => {
+                refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
+            }
+            None => refuse("was made for no cluster"),
+        }
     }
 
-    /// What a new token for this name must say.
+    /// What a new token for this name must say. An operator may need one to help a catalog recover.
     pub async fn scope(&self, name: &str) -> Result<Scope, Refusal> {
-        self.refresh().await?;
-        Ok(Scope { cluster: self.worker.identity()?, revocation: self.list.lock().get(name).copied().unwrap_or(0) })
+        let least = match self.refresh().await {
+            Ok(()) => 0,
+            Err(refusal) => self.recovering_term().await?.ok_or(refusal)?.1,
+        };
+        self.known_scope(name, least)
+    }
+
+    /// The same by what this worker knows, with at `least` that number.
+    pub fn known_scope(&self, name: &str, least: u64) -> Result<Scope, Refusal> {
+        let list = self.list.lock();
+        let revocation = [name, EVERYONE].iter().filter_map(|&name| list.get(name).copied()).fold(least, u64::max);
+        Ok(Scope { cluster: self.worker.identity()?, revocation })
     }
 
     /// Returns once the catalog and two machines have it.
@@ -60,39 +67,23 @@ impl Revoked {
         if up_to_ms > now_ms() + MAX_CLOCK_LEAD_MS {
             return Err(Refusal::Invalid("that moment is still to come; check this machine's clock".into()));
         }
-        if self.list.lock().keys().filter(|other| **other != name).count() >= MAX_NAMES {
+        if self.list.lock().keys().filter(|other| **other != name && *other != EVERYONE).count() >= MAX_NAMES {
             return Err(Refusal::Invalid(format!("the tokens of {MAX_NAMES} names are revoked; make a new authority")));
         }
-        // The last one may have been dated by a fast clock. With the very same moment, this is a copy of that request.
-        let last = self.scope(&name).await?.revocation;
-        let up_to_ms = if up_to_ms < last { last + 1 } else { up_to_ms };
         tracing::info!(target: crate::AUDIT_TARGET, name, up_to_ms, "revoking tokens");
         let revoked = self.worker.revoke(&name, up_to_ms).await;
         self.copy_list().await;
         revoked
     }
 
-    /// For a worker that nobody asks anything: it may have the last copy, or come to be needed as one.
-    pub async fn keep_in_step(&self) {
-        loop {
-            sleep(if self.refresh().await.is_ok() { IDLE_GAP } else { STALE_AFTER }).await;
-        }
-    }
-
-    pub async fn refresh_if_stale(&self) -> Result<(), Refusal> {
-        let is_fresh = self.fresh_at.lock().is_some_and(|at| at.elapsed() < STALE_AFTER);
-        if is_fresh { Ok(()) } else { self.refresh().await }
-    }
-
     pub async fn refresh(&self) -> Result<(), Refusal> {
-        let began = Instant::now();
         let refreshed = self.worker.refresh_revocations().await;
         self.copy_list().await;
-        refreshed.map(|()| *self.fresh_at.lock() = Some(began))
+        refreshed
     }
 
-    /// The catalog's term, if the list is uncertain because that has not recovered yet.
-    pub async fn recovering_term(&self) -> Result<Option<u64>, Refusal> {
+    /// The tag and the least number of the catalog's term, if the list is uncertain because it has not recovered yet.
+    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Refusal> {
         self.worker.recovering_term().await
     }
 

@@ -41,7 +41,7 @@ use crate::{
 pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
     let metrics = Metrics::new(guard.clone());
     let admit = middleware::from_fn_with_state(Gate::new(worker.clone(), guard.clone()), guard::admit);
-    crate::public::routes(worker)
+    crate::public::routes(worker, guard.clone())
         .method_not_allowed_fallback(unknown.layer(admit.clone()))
         .merge(guarded(guard, metrics.clone()).layer(admit))
         // The server has limited it already.

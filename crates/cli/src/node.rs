@@ -167,8 +167,8 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             tracing::warn!(%error, "this worker cannot record its crashes, so no run will be blamed for them");
         }
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
-        let mut roots = args.data.roots(credentials.is_some(), &private)?;
-        let restrictions = args.restrict.apply(credentials.is_some(), roots.as_mut())?;
+        let roots = args.data.roots(credentials.is_some(), &private)?;
+        let restrictions = args.restrict.apply(credentials.is_some(), roots.as_ref())?;
         if let Some(roots) = roots {
             roots.enforce();
         }

@@ -25,8 +25,8 @@ pub struct Restrict {
 }
 
 impl Restrict {
-    /// Checks the options, and tells `roots` of the folders among them.
-    pub fn apply(&self, is_secured: bool, roots: Option<&mut AllowedRoots>) -> Result<Restrictions> {
+    /// Checks the options against the `roots`.
+    pub fn apply(&self, is_secured: bool, roots: Option<&AllowedRoots>) -> Result<Restrictions> {
         let mut restrictions = Restrictions::default();
         let Some(roots) = roots.filter(|_| is_secured) else {
             ensure!(
@@ -37,7 +37,7 @@ impl Restrict {
         };
         for option in &self.restrict_data {
             let (root, groups) = parse(option).context("check --restrict-data")?;
-            let (name, real_name) = roots.restrict(root).context("check --restrict-data")?;
+            let (name, real_name) = roots.locate(root).context("check --restrict-data")?;
             add(&mut restrictions.data, Restriction { name, real_name, groups })?;
         }
         for option in &self.restrict_postgres {

@@ -16,7 +16,7 @@
 //! | `membership`, `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `site`, `restoration`, `backup_pins` | whether the cluster is a copy, or restored; the files that backups are copying |
 //! | `feature_level` | how neighbouring releases work together |
-//! | `submissions`, `run_errors`, `crash_log`, `revocations` | what else is kept durably |
+//! | `submissions`, `run_errors`, `crash_log`, `revocations`, `restrictions` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `pieces` | the large submissions of disk format 8 |
 //! | `repair`, `agenda`, `deletions`, `orphans` | background tasks that replace lost copies of files, and remove old ones |
@@ -49,6 +49,7 @@ mod registry;
 mod repair;
 mod rescue;
 mod restoration;
+mod restrictions;
 mod revocations;
 mod roll_call;
 mod room;

@@ -133,9 +133,7 @@ async fn rescue(cluster: &Cluster, old: &mut Files, overlooked: Position) -> Res
                 put_back(registry, lost, &submission.unwrap_or_default()).await?;
             }
         }
-        if let Some((name, up_to_ms)) = membership.known_revocations().await.pop_first() {
-            membership.revoke(&name, up_to_ms).await?;
-        }
+        membership.store_revocations(&membership.known_revocations().await).await?;
         lineage.rescued.insert(own);
         lineage.lost_mirrors.extend(header.rosters().flat_map(|roster| roster.mirrors()).cloned());
         registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;

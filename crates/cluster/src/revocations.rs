@@ -1,11 +1,13 @@
 //! The list of revoked tokens, which is one mirrored key. It only grows, so any two copies can be merged.
 
-use baton_catalog::{Revision, Unavailable};
+use baton_catalog::{Catalog, Range, Revision, Unavailable};
+use baton_mirror::Term;
 use baton_protocol::{
-    access::Revocations,
+    access::{EVERYONE, Revocations, revocation_moment, revocation_number},
     copies::DURABLE_COPIES,
     stored::{seal, unseal},
 };
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 
@@ -14,8 +16,19 @@ use crate::{
     fleet::machines,
     membership::Membership,
     message::{Reply, Request},
-    mirrors::{layout::REVOKED, state::Look},
+    mirrors::{
+        layout::{REVOKED, overlay, staged_key},
+        state::Look,
+    },
 };
+
+/// The list with which a closed catalog must open in this `term`, if no earlier token is to count.
+pub(crate) async fn ending_all_tokens(catalog: &dyn Catalog, term: Term) -> Result<Bytes, Unavailable> {
+    let (_, [confirmed, staged]) = Look::with(catalog, [Range::key(REVOKED), Range::key(&staged_key(REVOKED))]).await?;
+    let mut list: Revocations = overlay(&confirmed, &staged).get(REVOKED).and_then(|it| unseal(it)).unwrap_or_default();
+    list.insert(EVERYONE.into(), revocation_number(term.count, 0));
+    Ok(seal(&list))
+}
 
 impl Membership {
     /// The revocations that this worker has heard of, or has in its copy of the catalog.
@@ -49,19 +62,38 @@ impl Membership {
         false
     }
 
-    /// The tag of the present term, if the catalog does not answer yet. No revocation has then been acknowledged since it was drawn.
-    pub async fn recovering_term(&self) -> Result<Option<u64>, Unavailable> {
+    /// The tag of the present term and its least revocation number, if the catalog does not answer yet. No revocation has then been
+    /// acknowledged since the tag was drawn.
+    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Unavailable> {
         let look = Look::at(&*self.registry.fleet.catalog).await?;
-        Ok((look.is_current() && look.state.control.confirmed().is_none()).then_some(look.state.control.term.tag))
+        let (term, is_recovering) = (look.state.control.term, look.state.control.confirmed().is_none());
+        Ok((look.is_current() && is_recovering).then_some((term.tag, revocation_number(term.count, 0))))
     }
 
-    /// Revokes the tokens that were made for `name` up to that moment.
-    pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Unavailable> {
+    /// Revokes the tokens that were made for `name` so far. With the very moment of the last revocation, this is a copy of that request.
+    pub async fn revoke(&self, name: &str, moment_ms: u64) -> Result<(), Unavailable> {
+        self.read_revocations().await?;
+        let term = self.registry.gate.read(&[]).await?.0.term;
+        let last = self.revoked.lock().get(name).copied();
+        let number = match last {
+            Some(last) if revocation_moment(last) == moment_ms => last,
+            _ => revocation_number(term.count, moment_ms.max(1)).max(last.unwrap_or(0) + 1),
+        };
+        self.store_revocations(&Revocations::from([(name.to_owned(), number)])).await
+    }
+
+    /// Takes over another cluster's. Its terms mean nothing here, and only tokens of no cluster could work in both.
+    pub async fn adopt_revocations(&self, mut list: Revocations) -> Result<(), Unavailable> {
+        list.remove(EVERYONE);
+        list.values_mut().for_each(|number| *number = revocation_number(1, 0).min(*number));
+        self.store_revocations(&list).await
+    }
+
+    pub(crate) async fn store_revocations(&self, more: &Revocations) -> Result<(), Unavailable> {
         loop {
             let revision = self.read_revocations().await?;
-            let list = self.note_revocations(&Revocations::from([(name.to_owned(), up_to_ms)]));
             // It is sealed, as a flipped bit must not come to lock someone out of the whole fleet.
-            if self.registry.catalog.swap(REVOKED, revision, seal(&list)).await?.is_some() {
+            if self.registry.catalog.swap(REVOKED, revision, seal(&self.note_revocations(more))).await?.is_some() {
                 return Ok(());
             }
         }

@@ -13,6 +13,8 @@ use std::{
     sync::OnceLock,
 };
 
+use parking_lot::RwLock;
+
 use crate::{InputError, error::Result};
 
 const SYNTHETIC: &str = "synthetic:";
@@ -24,6 +26,8 @@ const ONLY_FIND: i32 = libc::O_PATH;
 const ONLY_FIND: i32 = libc::O_NONBLOCK;
 
 static ALLOWED: OnceLock<AllowedRoots> = OnceLock::new();
+/// The folders that only some may read: as the operator wrote them, and where they really are.
+static RESTRICTED: RwLock<Vec<(PathBuf, PathBuf)>> = RwLock::new(Vec::new());
 
 /// The data roots that workflows may read, with all that is below them.
 #[derive(Debug)]
@@ -32,14 +36,12 @@ pub struct AllowedRoots {
     names: Vec<String>,
     /// Where the folders among them really are.
     folders: Vec<PathBuf>,
-    /// The folders that only some may read: as the operator wrote them, and where they really are.
-    restricted: Vec<(PathBuf, PathBuf)>,
 }
 
 impl AllowedRoots {
     /// Each is a folder that exists, `s3://bucket` with or without a prefix, or `synthetic:`.
     pub fn new(roots: &[String]) -> Result<Self> {
-        let mut allowed = Self { names: Vec::new(), folders: Vec::new(), restricted: Vec::new() };
+        let mut allowed = Self { names: Vec::new(), folders: Vec::new() };
         for root in roots {
             if root.starts_with(SYNTHETIC) || root.contains("://") {
                 let is_plain = root == SYNTHETIC || root.split_once("://").is_some_and(|(_, rest)| is_plain(rest));
@@ -56,9 +58,8 @@ impl AllowedRoots {
         Ok(allowed)
     }
 
-    /// Lets no symbolic link lead into `root` from outside it. It must be at or below one of the roots. Gives its name
-    /// as [`Self::names`] would, and where it really is.
-    pub fn restrict(&mut self, root: &str) -> Result<(String, String)> {
+    /// The name of `root` as [`Self::names`] would give it, and where it really is. It must be at or below one of the roots.
+    pub fn locate(&self, root: &str) -> Result<(String, String)> {
         let Self { mut names, mut folders, .. } = Self::new(&[root.into()])?;
         let (name, folder) = (names.remove(0), folders.pop());
         if !folder.as_ref().map_or_else(|| self.has_root(&name), |folder| self.holds(folder)) {
@@ -67,7 +68,6 @@ impl AllowedRoots {
         let Some(folder) = folder else { return Ok((name.clone(), name)) };
         let real_name =
             folder.to_str().ok_or_else(|| InputError::path(root, "has a real name that is not UTF-8"))?.into();
-        self.restricted.push((name.clone().into(), folder));
         Ok((name, real_name))
     }
 
@@ -86,12 +86,6 @@ impl AllowedRoots {
         ALLOWED.set(self).expect("a process is confined once");
     }
 
-    /// Whether `path`, which is really at `real`, is named as being in each restricted folder that it is in.
-    fn is_openly_named(&self, path: &Path, real: &Path) -> bool {
-        let mut around = self.restricted.iter().filter(|(_, folder)| real.starts_with(folder));
-        around.all(|(name, folder)| path.starts_with(name) || path.starts_with(folder))
-    }
-
     /// This looks at no disk, so a refusal tells nothing of what exists elsewhere.
     fn has_root(&self, root: &str) -> bool {
         let is_below = |name: &String| Path::new(root).starts_with(name);
@@ -104,6 +98,21 @@ impl AllowedRoots {
             is_direct && (self.names.iter().any(is_below) || self.holds(Path::new(root)))
         }
     }
+}
+
+/// From now on no symbolic link may lead into one of these folders from outside it. Each is as [`AllowedRoots::locate`] gives it.
+pub fn guard_links_into<'a>(folders: impl Iterator<Item = (&'a str, &'a str)>) {
+    *RESTRICTED.write() = folders.map(|(name, real_name)| (name.into(), real_name.into())).collect();
+}
+
+/// Whether `path`, which is really at `real`, is named as being in each restricted folder that it is in. Workers may have been
+/// given several names for one.
+fn is_openly_named(path: &Path, real: &Path) -> bool {
+    let restricted = RESTRICTED.read();
+    let is_named_in = |folder: &PathBuf| {
+        path.starts_with(folder) || restricted.iter().any(|(name, same)| same == folder && path.starts_with(name))
+    };
+    restricted.iter().all(|(_, folder)| !real.starts_with(folder) || is_named_in(folder))
 }
 
 /// Whether no server could take `bucket/prefix` for another.
@@ -136,7 +145,7 @@ pub(crate) fn with<T>(path: PathBuf, work: impl FnOnce(PathBuf) -> io::Result<T>
     let real = fs::read_link(&found).map_err(|_| io::Error::other("--allow-data needs Linux's /proc"))?;
     let cause = if !allowed.holds(&real) {
         "a symbolic link leads out of the data roots that the operator allows"
-    } else if !allowed.is_openly_named(&path, &real) {
+    } else if !is_openly_named(&path, &real) {
         "a symbolic link leads into a restricted folder; name that folder itself"
     } else {
         return work(found);

@@ -45,7 +45,7 @@ mod split;
 mod store;
 
 pub use baton_types::InputSpec;
-pub use confine::{AllowedRoots, is_allowed};
+pub use confine::{AllowedRoots, guard_links_into, is_allowed};
 pub use error::InputError;
 pub use file::{File, identity, identity_of_writes};
 pub use format::{DECODE_TASK, csv_cells};

@@ -16,7 +16,7 @@
 //! | `request`, `room`, `stalls` | the threads and the memory that one request may take |
 //! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
-//! | `revocations` | revoked tokens |
+//! | `rights` | revoked tokens, and the restrictions of all workers |
 //! | `backup`, `restore` | handing out all runs with their files, and taking them in |
 
 mod amend;
@@ -34,7 +34,7 @@ mod provenance;
 mod refresh;
 mod request;
 mod restore;
-mod revocations;
+mod rights;
 mod room;
 mod runs;
 mod sink_rows;

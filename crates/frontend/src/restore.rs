@@ -76,10 +76,7 @@ impl Worker {
             )),
         })
         .await?;
-        for (name, up_to_ms) in revoked {
-            self.revoke(&name, up_to_ms).await?;
-        }
-        Ok(())
+        self.parts.membership.adopt_revocations(revoked).await.map_err(unavailable)
     }
 
     /// Returns from a file's last part once that is durable.

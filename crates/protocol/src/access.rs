@@ -23,15 +23,31 @@ const SYNTHETIC: &str = "synthetic:";
 /// The place of rows that may have come from any folder, bucket or connection. Every other place is within it.
 pub const ANYWHERE: &str = "";
 
-/// For each name, the moment up to which the tokens that were made for it are revoked, in milliseconds since 1970.
+/// For each name, and for [`EVERYONE`], the [number](revocation_number) of the last revocation.
 pub type Revocations = std::collections::BTreeMap<String, u64>;
 
 impl crate::stored::Stored for Revocations {
     type Format8 = Self;
 }
 
+/// No token has this name. Its revocation ends all earlier tokens: when a cluster is founded, and when others may have been lost.
+pub const EVERYONE: &str = "*";
+/// Enough for the milliseconds from 1970 to 2248.
+const MOMENT_BITS: u32 = 43;
+
+/// Revocations are ordered by the count of the catalog's term, and then by their moments. So one at the start of a term is above
+/// all earlier ones, even those that are lost, and above every date. Up to feature level 12 a number was only the moment.
+pub const fn revocation_number(term: u64, moment_ms: u64) -> u64 {
+    term << MOMENT_BITS | revocation_moment(moment_ms)
+}
+
+/// The moment in such a number.
+pub const fn revocation_moment(number: u64) -> u64 {
+    number % (1 << MOMENT_BITS)
+}
+
 /// Something that only some groups may use.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restriction {
     /// A folder, an S3 prefix or `synthetic:`, with all that is below it; or a connection.
     pub name: String,
@@ -42,7 +58,7 @@ pub struct Restriction {
 }
 
 /// All that an operator has restricted. Where several apply, as to nested folders, each must be met.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restrictions {
     /// On reading.
     pub data: Vec<Restriction>,
@@ -57,7 +73,7 @@ pub struct Sources {
     pub(crate) root: String,
     /// Relative to the root. The run reads nothing but what is at or below one of them.
     pub(crate) paths: Vec<String>,
-    /// The restrictions that applied at submission. A worker that lacks one, perhaps by mistake, must not show the run.
+    /// The restrictions that applied at submission. If one is lifted, perhaps by mistake, only admins see the run.
     pub(crate) restricted_by: Vec<String>,
     /// The connections that it has read from, or a run whose table it reads.
     #[serde(default)]
@@ -70,7 +86,7 @@ pub struct Sources {
 /// What one client may use. The default may use everything.
 #[derive(Clone, Debug, Default)]
 pub struct Clearance {
-    /// The worker's.
+    /// The cluster's.
     pub restrictions: Arc<Restrictions>,
     /// The client's, or `None` if no restriction binds it.
     pub groups: Option<Arc<[String]>>,
@@ -200,6 +216,19 @@ impl Sources {
             return Err(Refusal::Invalid(format!("the inputs come from over {MAX_READ_CONNECTIONS} connections")));
         }
         Ok(())
+    }
+}
+
+impl Restrictions {
+    /// Adds those that it lacks, and tells whether there were any.
+    pub fn add(&mut self, other: &Self) -> bool {
+        let mut has_grown = false;
+        for (own, others) in [(&mut self.data, &other.data), (&mut self.connections, &other.connections)] {
+            let lacking = Vec::from_iter(others.iter().filter(|it| !own.contains(it)).cloned());
+            has_grown |= !lacking.is_empty();
+            own.extend(lacking);
+        }
+        has_grown
     }
 }
 

@@ -19,7 +19,7 @@ pub const PART_BYTES: usize = 1 << 20;
 pub struct ClusterFacts {
     /// Its identity.
     pub cluster: String,
-    /// For each name, the moment up to which its tokens are revoked.
+    /// For each name, the number of its last revocation.
     pub revoked: BTreeMap<String, u64>,
     /// A worker below feature level 12 does not tell it.
     #[serde(default, skip_serializing_if = "Option::is_none")]

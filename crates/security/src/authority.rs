@@ -116,15 +116,14 @@ impl Authority {
         self.sign(&Bearer { name: name.into(), admin, groups: groups.into(), issued_at_ms, expires_at_ms, scope })
     }
 
-    /// The token with which to ask a cluster for a [`Scope`]. It allows for clocks that are hours apart.
+    /// The token with which to ask a cluster for a [`Scope`]. It is good for nothing else, and by any clock.
     pub fn own_token(&self) -> Result<String> {
-        let expires_at_ms = now_ms() + DAY.as_millis() as u64;
         self.sign(&Bearer {
             name: ISSUER.into(),
             admin: false,
             groups: Vec::new(),
             issued_at_ms: 0,
-            expires_at_ms,
+            expires_at_ms: u64::MAX,
             scope: None,
         })
     }
@@ -135,8 +134,8 @@ impl Authority {
     }
 
     /// Writes a new admin's token to a file that only its owner can read.
-    pub fn write_admin_token(&self, path: &Path, days: u32) -> Result<()> {
-        write(path, &(self.token("admin", true, &[], days, None)? + "\n"), SECRET)
+    pub fn write_admin_token(&self, path: &Path, name: &str, days: u32, scope: Scope) -> Result<()> {
+        write(path, &(self.token(name, true, &[], days, Some(scope))? + "\n"), SECRET)
     }
 
     fn key(&self, name: &str) -> Result<KeyPair> {

@@ -13,4 +13,4 @@ pub use authority::Authority;
 pub use credentials::{Accepted, Credentials, Files};
 pub use datagram::DatagramKeys;
 pub use tls::{client_config, explain};
-pub use token::{BadToken, Bearer, ISSUER, Scope, is_valid_name, now_ms};
+pub use token::{BadToken, Bearer, ISSUER, Recovery, Scope, is_valid_name, now_ms};

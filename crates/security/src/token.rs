@@ -2,7 +2,7 @@
 //!
 //! A worker needs only a public key to check one, so it knows who asks even while the catalog has no quorum.
 
-use std::time::UNIX_EPOCH;
+use std::{fmt, time::UNIX_EPOCH};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use ring::signature::{ED25519, Ed25519KeyPair, UnparsedPublicKey};
@@ -26,7 +26,7 @@ pub struct Bearer {
     pub issued_at_ms: u64,
     /// When it stops working.
     pub expires_at_ms: u64,
-    /// A token that was made without asking a cluster has none. It works in all of the authority's, and is revoked by its date.
+    /// Only a cluster that was founded below feature level 13 takes a token that has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope: Option<Scope>,
 }
@@ -36,8 +36,40 @@ pub struct Bearer {
 pub struct Scope {
     /// The identity of the only cluster that takes the token.
     pub cluster: String,
-    /// The number of the last revocation of its name, or 0. Each has a higher one, and so ends the token.
+    /// The number of the last revocation that concerns its name, or 0. Each later one has a higher one, and so ends the token.
     pub revocation: u64,
+}
+
+/// What a closed catalog asks of a token, written as the name of a group.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The random tag of the catalog's term, which no older token can have.
+    pub term: u64,
+    /// A worker that does not know its cluster gives none.
+    pub scope: Option<Scope>,
+}
+
+impl Recovery {
+    /// The first of these groups that is one.
+    pub fn among(groups: &[String]) -> Option<Self> {
+        let number = |digits| u64::from_str_radix(digits, 16).ok();
+        groups.iter().find_map(|group| {
+            let (term, scope) = match Vec::from_iter(group.strip_prefix("recovery-")?.split('_'))[..] {
+                [term] => (term, None),
+                [term, cluster, last] => (term, Some(Scope { cluster: cluster.into(), revocation: number(last)? })),
+                _ => return None,
+            };
+            // People may be in a group such as `recovery-2`.
+            Some(Self { term: number(term).filter(|&tag| tag > u32::MAX.into())?, scope })
+        })
+    }
+}
+
+impl fmt::Display for Recovery {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "recovery-{:x}", self.term)?;
+        self.scope.iter().try_for_each(|Scope { cluster, revocation }| write!(formatter, "_{cluster}_{revocation:x}"))
+    }
 }
 
 /// The name under which an authority asks for a [`Scope`]. No person can have it, and no one can revoke it.
@@ -90,7 +122,7 @@ impl Bearer {
         bearer.check_expiry(now_ms).map(|()| bearer)
     }
 
-    /// Whether the last revocation of its name covers it. A revocation's number is also a moment, in milliseconds since 1970.
+    /// Whether the revocation with this number covers it. Below feature level 13 a number was a date, and others are above any date.
     pub fn is_revoked_by(&self, revocation: u64) -> bool {
         self.scope.as_ref().map_or(self.issued_at_ms <= revocation, |scope| scope.revocation < revocation)
     }

@@ -4,19 +4,17 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use baton_client::{Client, Identity};
-use baton_security::{Authority, Scope, is_valid_name, now_ms};
+use baton_security::{Authority, Recovery, Scope, is_valid_name, now_ms};
 use clap::value_parser;
 use serde_json::json;
 
 use crate::{
-    args::ClusterArgs,
+    args::{ClusterArgs, DEFAULT_TIMEOUT_S},
     show::{self, Format},
 };
 
 /// The longest that browsers accept of a private authority.
 pub const CERTIFICATE_DAYS: u32 = 820;
-/// How long a cluster has to say what a token for it must name.
-const SCOPE_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct CertsArgs {
@@ -47,7 +45,7 @@ pub struct TokenArgs {
     /// How long it lasts
     #[arg(long, value_name = "N", default_value_t = 90, value_parser = value_parser!(u32).range(..=7300))]
     days: u32,
-    /// The cluster that it is for [default: the one that `baton up` has started beside the folder]
+    /// The cluster that it is for, which must answer [default: the one that `baton up` has started beside the folder]
     #[arg(long, env = "BATON_CLUSTER")]
     cluster: Option<String>,
 }
@@ -75,30 +73,29 @@ pub fn certs(args: CertsArgs, format: Format) -> Result<()> {
 
 pub async fn token(args: TokenArgs, format: Format) -> Result<()> {
     let authority = Authority::open(&args.dir)?;
-    let scope = ask_for_scope(&authority, &args).await;
-    let TokenArgs { name, admin, groups, days, .. } = args;
-    let token = authority.token(&name, admin, &groups, days, scope.as_ref().ok().cloned())?;
-    // Tokens are also needed before a cluster is founded, and to help one that cannot answer.
-    if let Err(error) = &scope {
-        show::note(format_args!(
-            "this token is for every cluster of the authority, and is revoked only by its date: {error}"
-        ));
-    }
-    let cluster = scope.ok().map(|scope| scope.cluster);
+    let TokenArgs { name, dir, admin, groups, days, cluster } = args;
+    let scope = match Recovery::among(&groups) {
+        Some(recovery) => recovery.scope,
+        None => {
+            let beside = Some(dir.join("../cluster.json")).filter(|file| file.exists());
+            let cluster = cluster.or(beside.map(|file| file.display().to_string()));
+            let cluster =
+                cluster.context("a token is for one cluster; start that, and give --cluster or BATON_CLUSTER")?;
+            Some(ask_for_scope(&authority, &cluster, &name).await?)
+        }
+    };
+    let token = authority.token(&name, admin, &groups, days, scope.clone())?;
+    let cluster = scope.map(|scope| scope.cluster);
     format
         .answer(json!({ "name": name, "admin": admin, "groups": groups, "cluster": cluster, "token": token }), &token);
     Ok(())
 }
 
-async fn ask_for_scope(authority: &Authority, args: &TokenArgs) -> Result<Scope> {
-    let beside =
-        Some(args.dir.join("../cluster.json")).filter(|file| file.exists()).map(|file| file.display().to_string());
-    let cluster = args.cluster.clone().or(beside).context("no --cluster was given")?;
+/// What a new token for this name must say.
+pub async fn ask_for_scope(authority: &Authority, cluster: &str, name: &str) -> Result<Scope> {
     let identity = Identity { authority: Some(authority.ca_file()), token: Some(authority.own_token()?) };
-    let client = Client::new(&cluster, identity, SCOPE_WITHIN / 2)?;
-    Ok(tokio::time::timeout(SCOPE_WITHIN, client.token_scope(&args.name))
-        .await
-        .context("the cluster does not answer")??)
+    let client = Client::new(cluster, identity, Duration::from_secs(DEFAULT_TIMEOUT_S))?;
+    client.token_scope(name).await.context("a token can be made only while its cluster answers")
 }
 
 pub async fn revoke(args: RevokeArgs, format: Format) -> Result<()> {

@@ -158,6 +158,9 @@ impl Background {
                 .map(|started| wait_until_ready(started, is_alone, &settings, &transport, credentials.as_ref()));
             interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
         }
+        if let Some(secured) = self.file.secured.as_ref().filter(|_| !self.file.has_one_machine()) {
+            interrupt.unless(secured.provide_token(&self.path())).await?;
+        }
         Ok(count)
     }
 
@@ -189,7 +192,7 @@ impl Background {
         }
         let (is_secured, wanted) =
             (options.secure || self.file.secured.is_some(), options.restrict.or(&self.file.restrict));
-        let restrict = Restrict::of(&wanted.apply(is_secured, Some(&mut AllowedRoots::new(&self.file.allow_data)?))?);
+        let restrict = Restrict::of(&wanted.apply(is_secured, Some(&AllowedRoots::new(&self.file.allow_data)?))?);
         if self.has_live_workers() && restrict != self.file.restrict {
             bail!("the running workers have other restrictions; run `baton down` first");
         }

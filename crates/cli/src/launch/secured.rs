@@ -1,12 +1,19 @@
 //! The authority, credentials and admin's token of a cluster from `up --secure`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
-use baton_security::Authority;
+use baton_protocol::access::revocation_moment;
+use baton_security::{Authority, Bearer};
 use serde::{Deserialize, Serialize};
 
-use crate::commands::trust::CERTIFICATE_DAYS;
+use crate::commands::trust::{CERTIFICATE_DAYS, ask_for_scope};
+
+const FOLDER: &str = "security";
+const ADMIN: &str = "admin";
 
 /// What `cluster.json` says of them. It holds paths, and no secret.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,14 +29,32 @@ pub struct Secured {
 impl Secured {
     /// Makes whatever is not yet in the cluster's folder, which may have been moved.
     pub fn prepare(root: &Path, host: &str) -> Result<Self> {
-        let dir = root.join("security");
+        let dir = root.join(FOLDER);
         let authority = Authority::open_or_found(&dir)?;
         let host = host.trim_matches(['[', ']']);
         let (tls, token_file) = (authority.folder_of(host), dir.join("admin.token"));
         if !tls.exists() || !token_file.exists() {
             authority.certify(&[host, "localhost"], CERTIFICATE_DAYS)?;
-            authority.write_admin_token(&token_file, CERTIFICATE_DAYS)?;
         }
         Ok(Self { ca: authority.ca_file(), token_file, tls })
+    }
+
+    /// Makes the admin's token, unless there is one for the cluster that runs now. One that was revoked by its name stays so.
+    pub async fn provide_token(&self, cluster_file: &Path) -> Result<()> {
+        let authority = Authority::open(&cluster_file.with_file_name(FOLDER))?;
+        let found = fs::read_to_string(&self.token_file).ok().and_then(|token| Bearer::unverified(token.trim()));
+        let scope = match ask_for_scope(&authority, &cluster_file.to_string_lossy(), ADMIN).await {
+            Err(_) if found.is_some() => return Ok(()),
+            scope => scope?,
+        };
+        let is_by_name = revocation_moment(scope.revocation) > 0;
+        let stays = |found: Bearer| {
+            found.scope.as_ref().is_none_or(|its| its.cluster == scope.cluster)
+                && (is_by_name || !found.is_revoked_by(scope.revocation))
+        };
+        if found.is_some_and(stays) {
+            return Ok(());
+        }
+        authority.write_admin_token(&self.token_file, ADMIN, CERTIFICATE_DAYS, scope)
     }
 }

@@ -16,6 +16,10 @@ pub(crate) const SUBMISSIONS: &str = "submissions/";
 pub(crate) const ENROLLED: &str = "enrolled/";
 /// The revoked tokens.
 pub(crate) const REVOKED: &str = "revoked";
+/// By worker, its [restrictions](crate::restrictions). They are mirrored as they begin like [`REVOKED`].
+pub(crate) const RESTRICTIONS: &str = "revoked/restrictions/";
+/// It is written with each of those.
+pub(crate) const RESTRICTIONS_CHANGED: &str = "revoked/restrictions-changed";
 /// See [`Lineage`](super::lineage::Lineage).
 pub(crate) const LINEAGE: &str = "lineage";
 /// The [`Restoration`](baton_protocol::backup::Restoration) of a cluster that was restored.

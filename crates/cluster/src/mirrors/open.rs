@@ -8,7 +8,7 @@ use baton_protocol::{copies::Member, visible::TOO_FEW_WORKERS};
 
 use super::{
     enrolment::enrolment,
-    layout::{Changes, ENROLLED, INDEX, LEVEL, LINEAGE, RUNS, overlay, stage, staged_range},
+    layout::{Changes, ENROLLED, INDEX, LEVEL, LINEAGE, REVOKED, RUNS, overlay, stage, staged_range},
     lineage::Lineage,
     load::load,
     local::LocalMirror,
@@ -21,6 +21,7 @@ use crate::{
     fleet::{Fleet, MEMBERS_CHANGED, machines, member_key, name_some},
     index,
     member_list::MEMBERS,
+    revocations::ending_all_tokens,
 };
 
 /// What has come of it.
@@ -101,10 +102,21 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
     let mut swaps = Swaps::after(catalog, &look);
     if founded.is_empty() {
         relist(fleet, &mut swaps, &state, &members).await?;
+        if state.control.may_have_lost_batches(&reports) {
+            tracing::warn!(
+                "so many disks are empty or forgotten that a revocation may be lost; any earlier token ends"
+            );
+            let list = ending_all_tokens(catalog, state.control.term).await?;
+            swaps.push(stage(REVOKED, Some(list), catalog.new_revision())).await?;
+        }
         let has_base = |it: &&Published| it.report.position() == base;
         state.holders = heard.iter().filter(has_base).map(|it| it.member.name.clone()).collect();
     } else {
         build_index(catalog, &mut swaps).await?;
+        // A cluster of disk format 8 is founded anew too, and keeps its tokens.
+        if witnesses.is_empty() {
+            swaps.put(REVOKED, ending_all_tokens(catalog, state.control.term).await?).await?;
+        }
         swaps.put(LEVEL, crate::FEATURE_LEVEL.to_string()).await?;
     }
     for (key, value) in founded.iter().map(enrolment) {

@@ -1,6 +1,9 @@
-//! Revoking tokens. The cluster keeps the list, as safely as a run's record.
+//! Revoked tokens and restricted data. The cluster keeps both, as safely as a run's record.
 
-use baton_protocol::{access::Revocations, view::Refusal};
+use baton_protocol::{
+    access::{Restrictions, Revocations},
+    view::Refusal,
+};
 
 use crate::{Worker, unavailable};
 
@@ -21,12 +24,27 @@ impl Worker {
     }
 
     /// See [`Membership::recovering_term`](baton_cluster::Membership::recovering_term).
-    pub async fn recovering_term(&self) -> Result<Option<u64>, Refusal> {
+    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Refusal> {
         self.parts.membership.recovering_term().await.map_err(unavailable)
     }
 
     /// Revokes the tokens that were made for `name` up to that moment.
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Refusal> {
         self.parts.membership.revoke(name, up_to_ms).await.map_err(unavailable)
+    }
+
+    /// See [`Membership::declare_restrictions`](baton_cluster::Membership::declare_restrictions).
+    pub async fn declare_restrictions(&self, own: &Restrictions) -> Result<(), Refusal> {
+        self.parts.membership.declare_restrictions(own).await.map_err(unavailable)
+    }
+
+    /// See [`Membership::restrictions_of_others`](baton_cluster::Membership::restrictions_of_others).
+    pub async fn restrictions_of_others(&self, own: &Restrictions) -> Result<Vec<(String, Restrictions)>, Refusal> {
+        self.parts.membership.restrictions_of_others(own).await.map_err(unavailable)
+    }
+
+    /// See [`baton_connectors::guard_links_into`].
+    pub fn guard_links_into(&self, restrictions: &Restrictions) {
+        baton_connectors::guard_links_into(restrictions.data.iter().map(|it| (&*it.name, &*it.real_name)));
     }
 }
