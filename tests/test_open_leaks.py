@@ -1,14 +1,11 @@
 """Leaks that are still open. Each test demands the right behaviour, and fails at its last line."""
 
 import contextlib
-import os
-import subprocess
 
 import lightgbm
 import pandas as pd
 import pytest
 
-from harness import Cluster
 from harness.command import find, wait_for
 from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
@@ -43,16 +40,6 @@ def has_a_name(cluster, role):
 def runs(tmp_path):
     with SecuredCluster(tmp_path, 2) as cluster:
         yield SmallRuns(cluster, tmp_path)
-
-
-@still_open("S6-other-users-of-the-host-read-through-up")
-def test_another_user_of_the_host_gets_nothing_from_a_plain_cluster(tmp_path):
-    assert os.getuid() == 0, "only root can act as another user"
-    with Cluster(tmp_path / "cluster", 2) as cluster:
-        host, port = cluster.nodes("worker")[0]["address"].split(":")
-        ask = rf"exec 3<>/dev/tcp/{host}/{port}; printf 'GET /v1/runs HTTP/1.0\r\nHost: {host}\r\n\r\n' >&3; cat <&3"
-        answer = subprocess.run(["bash", "-c", ask], user="nobody", cwd="/", capture_output=True, text=True).stdout
-        assert "200 OK" not in answer
 
 
 @in_the_catalog

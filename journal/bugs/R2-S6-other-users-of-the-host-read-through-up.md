@@ -1,17 +1,22 @@
 # S6: through `baton up`, other users of the host read its owner's files (K19)
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
 **How it showed.** A user who could not open a private CSV file submitted a workflow to a worker's port on loopback, and got its rows.
 
-**Cause.** Without TLS a worker has no guard, and loopback is taken to be private.
+**Cause.** Without TLS a worker has no guard, and loopback was taken to be private.
 
-**Fix.** None has been attempted yet. Workers and the catalog could ask the kernel which user owns the other end of a loopback connection, which the
-owner's clients would not notice.
+**Fix.** A node with neither `--tls` nor `--insecure` asks the kernel whose the other end of each connection is, and serves only its own user and root.
+It also asks whose a port is that it has dialled, as anyone can take that of a dead node. A probe's datagram needs the tag, which only the catalog gives.
+etcd cannot ask, so under `baton up` it listens on a private Unix socket behind the launcher's relay, and its members show each other a certificate from
+the cluster's folder. The temporary folder of `baton run`, which holds the workflow, is private too.
 
-**Test.** `tests/test_open_leaks.py::test_another_user_of_the_host_gets_nothing_from_a_plain_cluster`, expected to fail. It shows the bug only as
-root, who can act as another user.
+**Test.** `tests/test_other_users.py`, which needs root to act as another user.
 
-**Cost.** None so far.
+**Cost.** One question to the kernel for each connection, and the relay's hop under `baton up --etcd`. A request is dropped if its sender has closed the
+socket before the node accepts it, as the kernel then names no user. An etcd member that is started by hand without `--tls` has its own ports open to the host.
+A client does not ask who listens where it is sent.
+
+**Attempts that failed.** None was built. A secret in the cluster's folder would have to be given to browsers and to `curl`.

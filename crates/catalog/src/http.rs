@@ -11,9 +11,11 @@ use axum::{
 use baton_host::{PortLimits, Slot};
 use baton_http::{Server, Sites};
 use baton_security::Credentials;
+use hyper_util::client::legacy::connect::{Connection, HttpInfo};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsConnector;
+use tower::{BoxError, util::MapResultLayer};
 
 use crate::{MAX_TRANSACTION_BYTES, Options};
 
@@ -70,6 +72,7 @@ impl Http {
         // A proxy in the environment is meant for the internet, and might also resend a write.
         let builder = reqwest::Client::builder().no_proxy().tcp_nodelay(true).read_timeout(CALL_WITHIN);
         let builder = builder.pool_idle_timeout(baton_http::CLIENT_IDLE_TIMEOUT);
+        let builder = builder.connector_layer(MapResultLayer::new(check_listener));
         let config = credentials.map(Credentials::catalog_config);
         let builder = config.iter().cloned().fold(builder, |builder, config| builder.use_preconfigured_tls(config));
         let tls = config.map(|mut config| {
@@ -88,6 +91,13 @@ impl Http {
         let launcher = Address { port: member.port.checked_add(Port::Launchers as u16)?, ..member.clone() };
         self.client.get(self.url(launcher, REPORT_PATH)).timeout(REPORT_WITHIN).send().await.ok()?.json().await.ok()
     }
+}
+
+fn check_listener<C: Connection>(dialled: Result<C, BoxError>) -> Result<C, BoxError> {
+    let (connection, mut extras) = (dialled?, axum::http::Extensions::new());
+    connection.connected().get_extras(&mut extras);
+    baton_host::owner::check_listener(extras.get::<HttpInfo>().ok_or("the connection was reset")?.remote_addr())?;
+    Ok(connection)
 }
 
 pub(crate) fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
@@ -115,8 +125,9 @@ pub(crate) async fn serve(listener: TcpListener, options: &Options, routes: Rout
     };
     let routes = routes.layer(middleware::map_request(sign_in)).layer(DefaultBodyLimit::disable());
     let server = Server::with_limit(routes, Sites::programs(name), 2 * MAX_TRANSACTION_BYTES);
-    baton_host::accept_all(listener, LIMITS, |stream, slot| {
-        let (server, credentials) = (server.clone(), options.credentials.clone());
+    let credentials = options.credentials.clone();
+    baton_host::accept_all(listener, LIMITS, move |stream, slot| {
+        let (server, credentials) = (server.clone(), credentials.clone());
         async move {
             let _ = stream.set_nodelay(true);
             let Some(credentials) = credentials else { return server.serve(Box::new(stream), slot).await };

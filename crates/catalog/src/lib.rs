@@ -15,7 +15,7 @@ mod watch;
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
-use baton_security::Credentials;
+use baton_security::{Credentials, Files};
 use checked::Checked;
 pub use era::Era;
 pub use interface::{
@@ -56,6 +56,9 @@ pub struct Options {
     pub credentials: Option<Arc<Credentials>>,
     /// Without them, this keeps web pages out of etcd by the `Host`, and so saves a relay. See `launcher/browsers.rs`.
     pub requires_own_host: bool,
+    /// Without them, this keeps other users of the host out of etcd: its members show each other this certificate, and its clients
+    /// come only through a relay.
+    pub peer_files: Option<Arc<Files>>,
 }
 
 /// Runs a catalog node, and returns only if it cannot. Call it outside any async runtime, on a thread that lasts:

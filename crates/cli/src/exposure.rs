@@ -14,7 +14,7 @@ use baton_security::Credentials;
 pub struct Exposure {
     // Off by default. It encrypts every connection and lets in only known nodes and users. It is off as it needs
     // certificates, and a node listens only on loopback by default. It cost calibrate 3 to 6% more processor time on 4
-    // workers, and 12.8 s against 10.0 s on 64. Turn it on for every fleet, and on a host that others use. See
+    // workers, and 12.8 s against 10.0 s on 64. Turn it on for every fleet, and to share a cluster. See
     // journal/security.md, and docs/performance.md for the last figures.
     /// This machine's folder from `baton certs`. Nodes must then show certificates, and clients tokens
     #[arg(long, value_name = "DIR", env = "BATON_TLS")]
@@ -28,7 +28,7 @@ pub struct Insecure {
     // Off by default. It lets a fleet do without certificates and tokens, and spares what `--tls` costs. It is off as
     // anyone on the network could then read the claims. Turn it on only on a network that you trust wholly, as for a
     // test. It has no journal entry of its own: journal/security.md has what it spares.
-    /// Listen beyond loopback without authentication: anyone on the network can read and change everything
+    /// Let in other users, and listen beyond loopback, without authentication: anyone can read and change everything
     #[arg(long, env = "BATON_INSECURE", value_name = "BOOLEAN", value_parser = parse_insecure)]
     pub insecure: bool,
 }
@@ -79,10 +79,13 @@ impl Exposure {
     }
 
     /// The credentials of a node that listens at `listen` and is dialled as `address`, unless it may do without.
+    /// It is then only for its own user, unless it is `--insecure`.
     pub fn credentials(&self, listen: &str, address: &str) -> Result<Option<Arc<Credentials>>> {
         let Some(dir) = &self.tls else {
             if self.insecure.is_exposed(listen, "--tls with a folder from `baton certs`")? {
                 tracing::warn!("anyone who can reach {listen} can read and change all that this node can");
+            } else if !self.insecure.insecure {
+                baton_host::owner::keep_to_owner();
             }
             return Ok(None);
         };

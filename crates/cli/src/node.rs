@@ -102,6 +102,9 @@ pub struct CatalogArgs {
     /// Keep web pages out of an etcd member without a relay. Other clients of its JSON gateway must send `Host: [baton]`
     #[arg(long)]
     refuse_browsers: bool,
+    /// The folder with the certificate that etcd members without --tls show each other
+    #[arg(long, hide = true, value_name = "DIR", conflicts_with = "tls")]
+    peer_tls: Option<PathBuf>,
     #[command(flatten)]
     exposure: Exposure,
     #[command(flatten)]
@@ -112,7 +115,8 @@ pub struct CatalogArgs {
 
 pub fn catalog(args: CatalogArgs) -> Result<()> {
     keep_files_private();
-    let CatalogArgs { dir, listen, members, refuse_browsers: requires_own_host, exposure, logging, parent } = args;
+    let CatalogArgs { dir, listen, members, refuse_browsers: requires_own_host, peer_tls, exposure, logging, parent } =
+        args;
     baton_host::make_room_for_sockets();
     let listener = parent.attach()?;
     logging.start(None);
@@ -121,7 +125,16 @@ pub fn catalog(args: CatalogArgs) -> Result<()> {
     if !members.is_empty() {
         stamp::check_etcd_scheme(&dir, credentials.is_some())?;
     }
-    baton_catalog::serve(baton_catalog::Options { dir, listen, members, listener, credentials, requires_own_host })
+    let peer_files = peer_tls.map(|dir| baton_security::Files::in_folder(&dir).into());
+    baton_catalog::serve(baton_catalog::Options {
+        dir,
+        listen,
+        members,
+        listener,
+        credentials,
+        requires_own_host,
+        peer_files,
+    })
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {

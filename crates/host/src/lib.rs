@@ -40,7 +40,7 @@ pub use crate::{
     blocking::{MANY_BYTES, in_place},
     disk::claim_folder,
     pool::while_others_compute,
-    port::{PortLimits, Slot, accept_all, make_room_for_sockets},
+    port::{PortLimits, Slot, accept_all, make_room_for_sockets, owner},
     resident::resident_bytes,
     shared::Shared,
     tcp::listen,

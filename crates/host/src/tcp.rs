@@ -7,13 +7,16 @@ use baton_security::{Accepted, Credentials};
 use bytes::Bytes;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::AsyncWriteExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Mutex, mpsc},
     time::{sleep, timeout},
 };
 
-use crate::{Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all, udp::Udp};
+use crate::{
+    Network, PEER_BYTE, PortLimits, Slot, Socket, accept_all,
+    port::{owner, turn_away},
+    udp::Udp,
+};
 
 /// Every worker of a large cluster may dial at the same moment, and a dropped SYN costs a second.
 const BACKLOG: u32 = 4096;
@@ -69,11 +72,12 @@ impl Tcp {
         let (to_clients, clients) = mpsc::channel(BACKLOG as usize);
         let demultiplexer =
             Arc::new(Demultiplexer { peers: to_peers, clients: to_clients, credentials: credentials.clone() });
+        let taker = demultiplexer.clone();
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 _ = async { tokio::join!(demultiplexer.peers.closed(), demultiplexer.clients.closed()) } => {}
-                _ = accept_all(listener, LIMITS, |stream, slot| demultiplexer.clone().take(stream, slot)) => {}
+                _ = accept_all(listener, LIMITS, move |stream, slot| taker.clone().take(stream, slot)) => {}
             }
         });
         (Tcp { peers: Mutex::new(peers), udp, credentials }, clients)
@@ -88,6 +92,7 @@ impl Network for Tcp {
         if stream.local_addr()? == stream.peer_addr()? {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
+        owner::check_listener(stream.peer_addr()?)?;
         tune(&stream)?;
         Ok(match &self.credentials {
             Some(credentials) => Box::new(credentials.dial(address, stream).await?),
@@ -144,10 +149,7 @@ impl Demultiplexer {
                 Accepted::Client(stream) => Sorted::Client(Box::new(stream)),
             }),
             (Some(_), _) => {
-                stream.write_all(ONLY_TLS).await?;
-                stream.shutdown().await?;
-                // Closing with bytes unread would send a reset, which can overtake the answer.
-                let _ = timeout(Duration::from_secs(2), tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+                turn_away(&mut stream, ONLY_TLS).await?;
                 Err(io::Error::new(io::ErrorKind::InvalidData, "it does not speak TLS"))
             }
         }
@@ -194,7 +196,7 @@ async fn connect_with_hedge(address: &str) -> io::Result<TcpStream> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 

@@ -40,7 +40,8 @@ pub struct Files {
 }
 
 impl Files {
-    pub(crate) fn in_folder(dir: &Path) -> Self {
+    /// Their paths, whether they exist or not.
+    pub fn in_folder(dir: &Path) -> Self {
         let [authority, certificate, key, token_key] =
             ["ca.pem", "node.pem", "node.key", "tokens.pub"].map(|name| dir.join(name));
         Self { authority, certificate, key, token_key }

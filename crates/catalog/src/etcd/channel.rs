@@ -29,6 +29,7 @@ pub(super) fn open(address: Address, tls: Option<TlsConnector>) -> Channel {
 
 async fn dial(address: Address, tls: Option<TlsConnector>) -> io::Result<TokioIo<Socket>> {
     let stream = timeout(LINK_SILENCE, TcpStream::connect(address.to_string())).await??;
+    baton_host::owner::check_listener(stream.peer_addr()?)?;
     stream.set_nodelay(true)?;
     SockRef::from(&stream)
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(LINK_SILENCE).with_interval(LINK_SILENCE))?;

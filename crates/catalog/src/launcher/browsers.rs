@@ -2,19 +2,22 @@
 //!
 //! etcd carries out a request from any origin. A page could enrol a worker of its own, add a member, or remove every key,
 //! and by DNS rebinding it could also send Raft's messages. So the peers' port shows a certificate that nobody has signed.
-//! The clients' port either takes only a `Host` that no URL has, or belongs to a [`Relay`]. None of this is a secret: any
-//! other program that reaches the ports can still use them.
+//! The clients' port either takes only a `Host` that no URL has, or belongs to a [`Relay`]. That keeps out no other
+//! program, unless the member also has [a certificate for its peers](crate::Options::peer_files).
 
 use std::{
     fs, io,
     net::{Ipv4Addr, SocketAddr},
-    path::Path,
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     thread::{self, JoinHandle},
 };
 
+use baton_host::{Socket, owner};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UnixStream},
     sync::oneshot,
     time::sleep,
 };
@@ -34,28 +37,75 @@ pub(super) fn keep_from_peers(data: &Path) -> &'static str {
     "--peer-auto-tls=true"
 }
 
+/// Where etcd listens behind a [`Relay`].
+pub(super) enum Hidden {
+    /// A port of a random loopback address, which no page can guess.
+    Loopback(SocketAddr),
+    /// [`SOCKET_FILE`] in the folder where etcd is started. No other user can open it. Its name is removed once there is a handle,
+    /// as many tools cannot copy a folder with a socket.
+    File(PathBuf, OnceLock<fs::File>),
+}
+
+/// etcd takes only a name that looks like an address.
+const SOCKET_FILE: &str = "clients:0";
+
+impl Hidden {
+    pub fn on_loopback() -> io::Result<Self> {
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        std::net::TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0))?.local_addr().map(Self::Loopback)
+    }
+
+    pub fn in_folder(folder: &Path) -> Self {
+        let path = folder.join(SOCKET_FILE);
+        let _ = fs::remove_file(&path);
+        Self::File(path, OnceLock::new())
+    }
+
+    pub fn url(&self) -> String {
+        match self {
+            Self::Loopback(address) => format!("http://{address}"),
+            Self::File(..) => format!("unix://{SOCKET_FILE}"),
+        }
+    }
+
+    async fn connect(&self) -> io::Result<Socket> {
+        match self {
+            Self::Loopback(address) => {
+                let stream = TcpStream::connect(address).await?;
+                stream.set_nodelay(true)?;
+                Ok(Box::new(stream))
+            }
+            Self::File(path, handle) => {
+                if handle.get().is_none() {
+                    let found = fs::File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+                    fs::remove_file(path)?;
+                    handle.get_or_init(|| found);
+                }
+                Ok(Box::new(UnixStream::connect(format!("/proc/self/fd/{}", handle.wait().as_raw_fd())).await?))
+            }
+        }
+    }
+}
+
 /// Has the clients' port for as long as etcd runs, and passes on every byte until a request names an `Origin`.
 pub(super) struct Relay {
-    /// Where etcd must listen: a port of a random loopback address, which no page can guess.
-    pub hidden: SocketAddr,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Relay {
-    pub async fn start(public: SocketAddr) -> io::Result<Relay> {
-        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-        let hidden = std::net::TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0))?.local_addr()?;
+    /// Unless it `scans` for an `Origin`, etcd must refuse web pages by their `Host`.
+    pub async fn start(public: SocketAddr, hidden: Hidden, scans: bool) -> io::Result<Relay> {
         let listener = baton_host::listen(&public.to_string()).await?.into_std()?;
         let (stop, stopped) = oneshot::channel();
         // A thread of its own, as a busy fleet must not make the launcher look absent.
         let thread = thread::Builder::new().name("etcd-relay".into()).spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("a runtime takes only a few descriptors").block_on(async {
-                tokio::spawn(accept(TcpListener::from_std(listener).expect("the runtime is new"), hidden));
+                tokio::spawn(accept(TcpListener::from_std(listener).expect("the runtime is new"), hidden.into(), scans));
                 let _ = stopped.await;
             });
         })?;
-        Ok(Relay { hidden, running: Some((stop, thread)) })
+        Ok(Relay { running: Some((stop, thread)) })
     }
 }
 
@@ -69,33 +119,36 @@ impl Drop for Relay {
     }
 }
 
-async fn accept(listener: TcpListener, hidden: SocketAddr) {
+async fn accept(listener: TcpListener, hidden: Arc<Hidden>, scans: bool) {
     loop {
         match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(relay(client, hidden))),
+            Ok((client, _)) => drop(tokio::spawn(relay(client, hidden.clone(), scans))),
             Err(_) => sleep(POLL).await,
         }
     }
 }
 
-async fn relay(mut client: TcpStream, hidden: SocketAddr) -> io::Result<()> {
+async fn relay(mut client: TcpStream, hidden: Arc<Hidden>, scans: bool) -> io::Result<()> {
+    owner::check_caller(&mut client).await?;
     // etcd may be starting. If it does not, the relay ends.
-    let mut etcd = loop {
-        match TcpStream::connect(hidden).await {
-            Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => sleep(POLL).await,
+    let etcd = loop {
+        match hidden.connect().await {
+            Err(error) if matches!(error.kind(), io::ErrorKind::ConnectionRefused | io::ErrorKind::NotFound) => {
+                sleep(POLL).await
+            }
             connected => break connected?,
         }
     };
-    [&client, &etcd].iter().try_for_each(|stream| stream.set_nodelay(true))?;
+    client.set_nodelay(true)?;
     // As etcd would, so that the connections of a machine that has vanished end.
     socket2::SockRef::from(&client).set_keepalive(true)?;
-    let ((mut requests, mut to_client), (mut answers, mut to_etcd)) = (client.split(), etcd.split());
+    let ((mut requests, mut to_client), (mut answers, mut to_etcd)) = (client.split(), tokio::io::split(etcd));
     let forward = async {
         let (mut scan, mut buffer) = (Scan::default(), vec![0; 16 << 10]);
         loop {
             match requests.read(&mut buffer).await? {
                 0 => break,
-                count if scan.finds_origin(&buffer[..count]) => return io::Result::Ok(()),
+                count if scans && scan.finds_origin(&buffer[..count]) => return io::Result::Ok(()),
                 count => to_etcd.write_all(&buffer[..count]).await?,
             }
         }

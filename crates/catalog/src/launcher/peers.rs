@@ -4,7 +4,7 @@ use std::{fmt::Display, sync::Arc};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
-use baton_security::Credentials;
+use baton_security::{Credentials, Files};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -29,6 +29,8 @@ pub(super) struct Peers {
     pub refuses_browsers: bool,
     /// Whether that is done by the `Host`, which locks out most other clients too, and not by a relay.
     pub requires_own_host: bool,
+    /// See [`Options::peer_files`].
+    pub peer_files: Option<Arc<Files>>,
 }
 
 impl Peers {
@@ -57,6 +59,7 @@ impl Peers {
             credentials,
             refuses_browsers,
             requires_own_host,
+            peer_files: options.peer_files.clone(),
         })
     }
 

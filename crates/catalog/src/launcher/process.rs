@@ -11,7 +11,7 @@ use baton_security::Files;
 use tokio::process::{Child, Command};
 
 use super::{
-    browsers::{self, Relay},
+    browsers::{self, Hidden, Relay},
     peers::Peers,
     release,
 };
@@ -80,9 +80,17 @@ impl Etcd {
     pub async fn start(peers: &Peers, bound: SocketAddr, data: &Path, start: Start) -> io::Result<Etcd> {
         release::mark(data, peers.release)?;
         let socket = |port| SocketAddr::new(bound.ip(), peers.address(peers.me, port).port);
-        let needs_relay = peers.credentials.is_none() && !peers.requires_own_host;
-        let relay = if needs_relay { Some(Relay::start(socket(Port::Clients)).await?) } else { None };
-        let for_clients = relay.as_ref().map_or(socket(Port::Clients), |relay| relay.hidden);
+        let folder = data.parent().expect("the data is in the member's folder");
+        let hidden = match &peers.peer_files {
+            Some(_) => Some(Hidden::in_folder(folder)),
+            None if peers.credentials.is_none() && !peers.requires_own_host => Some(Hidden::on_loopback()?),
+            None => None,
+        };
+        let for_clients = hidden.as_ref().map_or_else(|| peers.url(Port::Clients, socket(Port::Clients)), Hidden::url);
+        let relay = match hidden {
+            Some(hidden) => Some(Relay::start(socket(Port::Clients), hidden, !peers.requires_own_host).await?),
+            None => None,
+        };
         let (state, members) = match &start {
             Start::New => ("new", (0..peers.len()).collect()),
             Start::NewAlone | Start::Trial => ("new", vec![peers.me]),
@@ -93,9 +101,9 @@ impl Etcd {
         let phantom = matches!(start, Start::Trial).then(|| format!("{PHANTOM}={}", peers.http.url("127.0.0.1:1", "")));
         let members: Vec<_> = members.chain(phantom).collect();
         let mut command = etcd();
-        command.args(SETTINGS).arg("--data-dir").arg(data).args([
+        command.args(SETTINGS).arg("--data-dir").arg(std::path::absolute(data)?).args([
             format!("--name=member-{}", peers.me),
-            format!("--listen-client-urls={}", peers.url(Port::Clients, for_clients)),
+            format!("--listen-client-urls={for_clients}"),
             format!("--listen-peer-urls={}", peers.url(Port::Peers, socket(Port::Peers))),
             format!("--advertise-client-urls={}", peers.http.url(peers.address(peers.me, Port::Clients), "")),
             format!("--initial-advertise-peer-urls={}", peers.peer_url(peers.me)),
@@ -103,8 +111,15 @@ impl Etcd {
             format!("--initial-cluster-state={state}"),
             format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         ]);
-        command.args(peers.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files())));
-        command.args(peers.refuses_browsers.then(|| browsers::keep_from_peers(data)));
+        command.args(peers.credentials.iter().flat_map(|credentials| mutual_tls(credentials.files(), &["", "peer-"])));
+        match &peers.peer_files {
+            _ if !peers.refuses_browsers => {}
+            Some(files) => _ = command.args(mutual_tls(files, &["peer-"])),
+            None => _ = command.arg(browsers::keep_from_peers(data)),
+        }
+        if peers.peer_files.is_some() {
+            command.current_dir(folder);
+        }
         if peers.requires_own_host {
             command.arg(format!("--host-whitelist={HOST}"));
         } else if bound.ip().is_loopback() {
@@ -127,16 +142,17 @@ impl Etcd {
     }
 }
 
-fn mutual_tls(files: &Files) -> Vec<String> {
+/// Each of the `ports` is given by how its settings begin.
+fn mutual_tls(files: &Files, ports: &[&str]) -> Vec<String> {
     let settings = [
         format!("cert-file={}", files.certificate.display()),
         format!("key-file={}", files.key.display()),
         format!("trusted-ca-file={}", files.authority.display()),
         "client-cert-auth=true".into(),
     ];
-    let both_ports = settings.iter().flat_map(|setting| [format!("--{setting}"), format!("--peer-{setting}")]);
+    let all = ports.iter().flat_map(|port| settings.iter().map(move |setting| format!("--{port}{setting}")));
     // A caller's certificate must be the fleet's, but need not name the interface that its packets happen to leave by.
-    both_ports.chain(["--experimental-peer-skip-client-san-verification=true".into()]).collect()
+    all.chain(["--experimental-peer-skip-client-san-verification=true".into()]).collect()
 }
 
 #[cfg(target_os = "linux")]

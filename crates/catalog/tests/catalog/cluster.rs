@@ -26,8 +26,16 @@ fn node() {
     unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) };
     // As in `baton catalog`, a log that cannot be written must not stop the node.
     tracing_subscriber::fmt().with_ansi(false).log_internal_errors(false).with_writer(std::io::stderr).init();
-    baton_catalog::serve(Options { dir, listen, members, listener: None, credentials: None, requires_own_host })
-        .unwrap();
+    baton_catalog::serve(Options {
+        dir,
+        listen,
+        members,
+        listener: None,
+        credentials: None,
+        requires_own_host,
+        peer_files: None,
+    })
+    .unwrap();
 }
 
 /// What a node finds on its disk when it returns.

@@ -41,7 +41,7 @@ pub struct UpArgs {
     #[arg(long, value_name = "HOST")]
     listen: Option<String>,
     // Off by default. It gives the nodes `--tls`, whose gain and cost are told in exposure.rs. It is off so that a
-    // first cluster on loopback needs no token. Turn it on to listen beyond loopback, or on a host that others use.
+    // first cluster on loopback needs no token. Turn it on to listen beyond loopback, or to share it with others.
     // journal/security.md has the figures.
     /// Make a certificate authority in DIR/security. Nodes then speak mutual TLS, and clients need tokens
     #[arg(long)]

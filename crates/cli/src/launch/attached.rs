@@ -3,6 +3,7 @@
 use std::{
     fs, io,
     net::TcpListener,
+    os::unix::fs::PermissionsExt,
     os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     sync::{
@@ -68,7 +69,11 @@ impl Attached {
         if workers < 2 {
             bail!("a version is saved on two machines, so a run needs at least two workers; give --workers 2");
         }
-        let scratch = tempfile::Builder::new().prefix("baton-").tempdir().context("cannot make a temporary folder")?;
+        let scratch = tempfile::Builder::new()
+            .prefix("baton-")
+            .permissions(fs::Permissions::from_mode(0o700))
+            .tempdir()
+            .context("cannot make a temporary folder")?;
         // Without the file the check only comes later.
         let _ = fs::write(scratch.path().join(SUBMISSION_FILE), serde_json::to_vec(submission)?);
         let (catalog_listener, catalog_address) = listen().await?;
@@ -79,6 +84,7 @@ impl Attached {
             memory_bytes: memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: resources::threads_each(workers),
             tls: None,
+            peer_tls: None,
             insecure: false,
             allow_data: Vec::new(),
             restrict: <_>::default(),

@@ -21,7 +21,7 @@ use super::{
     ports::{self, Ports},
     process::{Process, ProcessState},
     resources,
-    secured::Secured,
+    secured::{self, Secured},
 };
 use crate::{
     exposure::{AllowData, Insecure},
@@ -134,6 +134,7 @@ impl Background {
             memory_bytes: self.file.memory_bytes.unwrap_or_else(|| resources::memory_each(workers)),
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
+            peer_tls: self.peer_tls(&host)?,
             insecure: options.insecure.insecure,
             allow_data: self.file.allow_data.clone(),
             restrict: self.file.restrict.clone(),
@@ -198,6 +199,14 @@ impl Background {
         }
         self.file.restrict = restrict;
         Ok(())
+    }
+
+    /// The certificate that keeps other users away from an open cluster's etcd. Members that run without one would not trust it.
+    fn peer_tls(&self, host: &str) -> Result<Option<PathBuf>> {
+        let dir = self.root.join("etcd-peers");
+        let are_all_down = self.file.with_role(Role::Catalog).all(|member| member.process.state().is_over());
+        let is_open_etcd = self.file.secured.is_none() && self.file.catalog.starts_with("etcd://");
+        (is_open_etcd && (are_all_down || dir.exists())).then(|| secured::certify_peers(&dir, host)).transpose()
     }
 
     fn has_live_workers(&self) -> bool {

@@ -62,7 +62,9 @@ pub struct Settings {
     pub threads: usize,
     /// The nodes' credentials.
     pub tls: Option<PathBuf>,
-    /// Whether they may listen beyond loopback without any.
+    /// Without them, what etcd's members show each other.
+    pub peer_tls: Option<PathBuf>,
+    /// Whether they let in anyone.
     pub insecure: bool,
     pub allow_data: Vec<String>,
     pub restrict: Restrict,
@@ -96,11 +98,12 @@ impl Node {
                 command
                     .arg("catalog")
                     .args(members.into_iter().flat_map(|members| ["--members", members, "--refuse-browsers"]))
+                    .args(settings.peer_tls.iter().flat_map(|dir| [Path::new("--peer-tls"), dir]))
             }
         };
         command.args(["--listen", &self.address, "--dir"]).arg(&self.dir);
         // The environment may be meant for a fleet that this host also belongs to.
-        command.env_remove("BATON_TLS").env_remove("BATON_TOKEN");
+        command.env_remove("BATON_TLS").env_remove("BATON_TOKEN").env_remove("BATON_INSECURE");
         command.args(settings.tls.iter().flat_map(|dir| [Path::new("--tls"), dir]));
         command.args(settings.insecure.then_some("--insecure"));
         let path = self.log();

@@ -7,13 +7,21 @@ use std::{
 
 use anyhow::Result;
 use baton_protocol::access::revocation_moment;
-use baton_security::{Authority, Bearer};
+use baton_security::{Authority, Bearer, Files};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::trust::{CERTIFICATE_DAYS, ask_for_scope};
 
 const FOLDER: &str = "security";
 const ADMIN: &str = "admin";
+const PEER_DAYS: u32 = 20 * 365;
+
+/// The folder of a certificate that only etcd's members on this host ever see. It is made the first time, under an authority in `dir`.
+pub fn certify_peers(dir: &Path, host: &str) -> Result<PathBuf> {
+    let (authority, host) = (Authority::open_or_found(dir)?, host.trim_matches(['[', ']']));
+    let folder = authority.folder_of(host);
+    if Files::in_folder(&folder).certificate.exists() { Ok(folder) } else { authority.certify(&[host], PEER_DAYS) }
+}
 
 /// What `cluster.json` says of them. It holds paths, and no secret.
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! another, so the first kind can never displace the second. A full pool does not turn newcomers away, since idle
 //! sockets could then lock everyone out. It closes the oldest connection of whoever has the most (`pool.rs`).
 
+pub mod owner;
 mod pool;
 
 use std::{
@@ -15,8 +16,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
+    io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -56,16 +58,20 @@ struct Pools {
     warnings: (u32, Instant),
 }
 
-/// Runs `serve` for each connection, in a task that ends if the connection is evicted. It never returns.
-pub async fn accept_all<F>(listener: TcpListener, limits: PortLimits, serve: impl Fn(TcpStream, Slot) -> F)
-where
+/// Runs `serve` for each connection that [may come in](owner), in a task that ends if the connection is evicted. It never returns.
+pub async fn accept_all<F>(
+    listener: TcpListener,
+    limits: PortLimits,
+    serve: impl Fn(TcpStream, Slot) -> F + Send + Sync + 'static,
+) where
     F: Future<Output = ()> + Send + 'static,
 {
     raise_open_file_limit();
+    let serve = Arc::new(serve);
     let (anonymous, signed_in) = Default::default();
     let pools = Arc::new(Mutex::new(Pools { limits, anonymous, signed_in, warnings: (0, Instant::now()) }));
     for number in 0.. {
-        let (stream, caller) = match listener.accept().await {
+        let (mut stream, caller) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 if pools.lock().may_warn() {
@@ -83,9 +89,24 @@ where
         let holder = caller.ip().to_string().into();
         let entry = Entry { holder, since: Instant::now(), bytes: 0, evicted: evicted.clone() };
         pools.lock().anonymous.insert(number, entry);
-        let work = serve(stream, Slot { pools: pools.clone(), number, caller, evicted: evicted.clone() });
+        let (serve, slot) = (serve.clone(), Slot { pools: pools.clone(), number, caller, evicted: evicted.clone() });
+        let work = async move {
+            match owner::check_caller(&mut stream).await {
+                Ok(()) => serve(stream, slot).await,
+                Err(error) => slot.report(&error),
+            }
+        };
         tokio::spawn(evicted.run_until_cancelled_owned(work));
     }
+}
+
+/// Sends a last `answer`, whatever has been asked.
+pub(crate) async fn turn_away(stream: &mut TcpStream, answer: &[u8]) -> io::Result<()> {
+    stream.write_all(answer).await?;
+    stream.shutdown().await?;
+    // Closing with bytes unread would send a reset, which can overtake the answer.
+    let _ = timeout(Duration::from_secs(2), tokio::io::copy(stream, &mut tokio::io::sink())).await;
+    Ok(())
 }
 
 impl Slot {
