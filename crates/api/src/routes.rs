@@ -41,13 +41,18 @@ use crate::{
 pub fn router(worker: Worker, guard: Option<Arc<Guard>>) -> Router {
     let metrics = Metrics::new(guard.clone());
     let admit = middleware::from_fn_with_state(Gate::new(worker.clone(), guard.clone()), guard::admit);
-    crate::public::routes(worker, guard.clone())
+    let router = crate::public::routes(worker, guard.clone())
         .method_not_allowed_fallback(unknown.layer(admit.clone()))
         .merge(guarded(guard, metrics.clone()).layer(admit))
         // The server has limited it already.
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::from_fn_with_state(metrics, metrics::count))
-        .layer(middleware::from_fn(in_own_task))
+        .layer(middleware::from_fn(in_own_task));
+    // A router lists its paths only in this form. A test tries each with every role.
+    for route in format!("{router:?}").split('"').filter(|part| part.starts_with('/') && !part.contains("__private")) {
+        tracing::debug!(route, "serving");
+    }
+    router
 }
 
 /// Lets a request run to its end, and be counted, though its client has gone. So no change is left half made. A panic
