@@ -12,6 +12,7 @@ import yaml
 from harness import ROOT, wait_for
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
+from harness.small_runs import SmallRuns
 
 
 @pytest.fixture
@@ -99,3 +100,24 @@ def test_a_flood_is_counted_and_hides_no_read(secured):
 
     wait_for("the count", lambda: accounted_for() == requests)
     assert len(secured.logs()) < requests * 300
+
+
+def test_a_line_names_the_table_of_a_sheet_and_a_run_that_is_read_as_an_input(secured, tmp_path):
+    runs = SmallRuns(secured.analyst("ann"), tmp_path)
+    first = runs.finish({"loop": {"iterations": 1}, "steps": {"s": "SELECT 1 AS n"}, "sinks": {"out": {"from": "s"}}})
+    secured.request("GET", f"/v1/runs/{first}/csv?table=sinks/out", runs.cluster.token)
+    inputs = {"t": {"run": first, "table": "sinks/out"}}
+    runs.submit({"inputs": inputs, "loop": {"iterations": 1}, "steps": {"s": "SELECT * FROM t"}})
+    assert audited(secured, by="ann", message="read", query="table=sinks/out")
+    assert wait_for("its line", lambda: audited(secured, by="ann", message="input", run=first, table="sinks/out"))
+
+
+def test_no_part_of_a_kafka_password_is_shown(tmp_path):
+    brokers = "127.0.0.1:1?sasl.username=baton&sasl.password=open&se.same=1"
+    with SecuredCluster(tmp_path, 2, BATON_KAFKA_BUS=brokers) as cluster:
+        runs = SmallRuns(cluster, tmp_path)
+        topic = {"connection": "bus", "topic": "claims", "from": "2027-01-01T00:00:00Z", "every": "1s"}
+        inputs = {"t": {"kafka": topic, "columns": {"n": "BIGINT"}}}
+        workflow = {"inputs": inputs, "loop": {"iterations": 1}, "steps": {"s": "SELECT * FROM t"}}
+        refusal = runs.refusal("submit", runs.file(workflow), "--data", runs.data)
+        assert "in BATON_KAFKA_BUS" in refusal and "se.same" not in refusal + cluster.logs()

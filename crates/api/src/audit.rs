@@ -12,11 +12,9 @@ use std::{
     time::Duration,
 };
 
+use baton_frontend::AUDIT_TARGET;
 use baton_protocol::{text::cut, view::Refusal};
 use parking_lot::Mutex;
-
-/// The `tracing` target of the audit log.
-pub const AUDIT_TARGET: &str = "baton::audit";
 
 const PERIOD: Duration = Duration::from_secs(10);
 /// The most requests of one caller that get a line in one period.

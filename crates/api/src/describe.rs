@@ -31,7 +31,20 @@ const POLLED: [&str; 8] = [
 ];
 
 /// The parameters that hold no claim data, unlike the `key` of `why`.
-const SHOWN: [&str; 10] = ["file", "force", "from", "limit", "offset", "orders", "rows", "sink", "sinks", "version"];
+const SHOWN: [&str; 12] = [
+    "file",
+    "force",
+    "from",
+    "limit",
+    "offset",
+    "orders",
+    "other_version",
+    "rows",
+    "sink",
+    "sinks",
+    "table",
+    "version",
+];
 
 /// The event of a request, as far as its head tells, and with nobody's name yet.
 pub(crate) fn event(head: &Parts, from: SocketAddr) -> Event {

@@ -24,7 +24,7 @@ mod state_json;
 
 use std::sync::Arc;
 
-pub use audit::AUDIT_TARGET;
+pub use baton_frontend::AUDIT_TARGET;
 use baton_frontend::Worker;
 use baton_host::{Slot, Socket};
 use baton_http::{Server, Sites};

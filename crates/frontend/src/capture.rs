@@ -172,6 +172,7 @@ impl Capturing<'_> {
             Some(wanted) => Refusal::Invalid(format!("run {id} has not saved a version {wanted}")),
             None => Refusal::Invalid(format!("run {id} has not saved any version")),
         })?;
+        worker.audit_input(id, table, saved.version);
         let schema = schema_of(&columns.arrow).map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut capture = Capture::new(spec, &schema, self.bytes_left).map_err(invalid)?;
         if is_sink {

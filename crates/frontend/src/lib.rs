@@ -66,6 +66,7 @@ pub use crate::{
     capture::{Decode, Readable, Reading},
     forks::{KeyPath, Question},
     metrics::WorkerMetrics,
+    request::AUDIT_TARGET,
     restore::Part,
     room::Reservation,
     runs::Terms,

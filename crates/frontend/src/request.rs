@@ -20,6 +20,9 @@ pub(crate) struct Request {
     shortage: Arc<Shared<Option<Shortage>>>,
 }
 
+/// The `tracing` target of the audit log.
+pub const AUDIT_TARGET: &str = "baton::audit";
+
 impl Worker {
     /// The same worker, for one request of this caller. `is_abandoned` becomes true if the client hangs up.
     pub fn for_request(&self, caller: &str, is_abandoned: Arc<Shared<bool>>) -> Self {
@@ -33,6 +36,12 @@ impl Worker {
     /// What the request's memory is charged to.
     pub fn account(&self) -> Arc<Account> {
         self.request.as_ref().map_or_else(Account::open, |request| request.account.clone())
+    }
+
+    /// Comes before a run's table is read as an input, which the request's own line in the audit log does not show.
+    pub(crate) fn audit_input(&self, run: &str, table: &str, version: u64) {
+        let by = self.request.as_ref().map(|request| &*request.caller).filter(|name| !name.is_empty());
+        tracing::info!(target: AUDIT_TARGET, by, run, table, version, "input");
     }
 
     /// The place of its jobs in the queue for the compute threads.

@@ -115,7 +115,9 @@ impl Client {
             .create();
         let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {
             let cause = match error {
-                KafkaError::ClientConfig(_, _, key, _) if key.contains('.') => format!("`{key}` is unknown or invalid"),
+                KafkaError::ClientConfig(_, _, key, _) if may_name(connection, &key) => {
+                    format!("`{key}` is unknown or invalid")
+                }
                 _ => "a property is unknown, is missing or names a file that cannot be used".into(),
             };
             InputError::denied(&path, format!("in {variable}, {cause}"))
@@ -200,6 +202,12 @@ impl Client {
             _ => self.explain(code),
         }
     }
+}
+
+/// What follows a secret may be the rest of it, after a bare `&`.
+fn may_name(connection: &str, key: &str) -> bool {
+    let is_secret = |key: &str| ["pass", "secret", "key", "oauth", "jaas"].iter().any(|word| key.contains(word));
+    key.contains('.') && properties(connection).find(|it| it.0 == key || is_secret(&it.0)).is_some_and(|it| it.0 == key)
 }
 
 /// Those of `host:9092,other:9092?key=value&...`. The keys are librdkafka's.
