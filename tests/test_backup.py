@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import time
 
 import pytest
 
@@ -96,10 +95,8 @@ def test_a_second_backup_copies_only_what_is_new_and_damage_costs_only_its_run(t
         blob.write_bytes(intact)
         assert answer(new, "restore", "--from", place)["runs"] == 2
         change = {"id": "late", "workflow": FAILING, "data": str(new.data), "owner": "eve"}
-        assert "revoked" in str(new.request("POST", "/v1/runs", eve, change).json)
-        # Only a read may be answered for another second.
-        time.sleep(1)
-        assert "revoked" in new.request("GET", "/v1/runs", eve).json["unauthenticated"]
+        assert "eve" in new.request("GET", "/v1/backup", new.token("op", "--admin")).json["revoked"]
+        assert new.request("POST", "/v1/runs", eve, change).status == new.request("GET", "/v1/runs", eve).status == 401
 
         new.command("results", "first", "--out", tmp_path / "got", check=False)
         oracle.compare(tmp_path / "want", tmp_path / "got")

@@ -101,7 +101,11 @@ impl Relay {
         let thread = thread::Builder::new().name("etcd-relay".into()).spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("a runtime takes only a few descriptors").block_on(async {
-                tokio::spawn(accept(TcpListener::from_std(listener).expect("the runtime is new"), hidden.into(), scans));
+                tokio::spawn(accept(
+                    TcpListener::from_std(listener).expect("the runtime is new"),
+                    hidden.into(),
+                    scans,
+                ));
                 let _ = stopped.await;
             });
         })?;
