@@ -68,7 +68,8 @@ pub async fn restore_majority(cluster: Arc<Cluster>) {
             continue;
         }
         let count = world.drives.lock().len();
-        let listed = Vec::from_iter((0..count).filter(|&node| is_listed(&cluster, node)));
+        let votes = |member: Member| !member.gone && !member.draining;
+        let listed = Vec::from_iter((0..count).filter(|&node| entry_of(&cluster, node).is_some_and(votes)));
         let lost = Vec::from_iter(listed.iter().copied().filter(|&node| cluster.role(node) == Role::Gone));
         let troubled = cluster.lasting_fault.lock().map(|(_, machine)| machine);
         let machines = BTreeSet::from_iter(listed.iter().map(|&node| cluster.machine(node)));
@@ -88,8 +89,12 @@ pub async fn restore_majority(cluster: Arc<Cluster>) {
 
 /// Whether the catalog has it as a member that is not gone.
 pub fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
+    entry_of(cluster, node).is_some_and(|member| !member.gone)
+}
+
+fn entry_of(cluster: &Cluster, node: NodeId) -> Option<Member> {
     let entry = cluster.world.catalog.lock().entries.get(&format!("members/{}", name(node))).map(|it| it.value.clone());
-    entry.and_then(|value| serde_json::from_slice::<Member>(&value).ok()).is_some_and(|member| !member.gone)
+    entry.and_then(|value| serde_json::from_slice::<Member>(&value).ok())
 }
 
 /// Why nothing can safely go on without this one of the `absent` nodes.
