@@ -22,7 +22,8 @@ from harness.secured import SecuredCluster, request
 
 def scrape(cluster, path, worker=0):
     """{(name, label, ...): value}, with the labels' values in the order of their names."""
-    text = cluster.request("GET", path, cluster.token("prometheus"), worker=worker).content.decode()
+    cluster.scraper = getattr(cluster, "scraper", None) or cluster.token("prometheus")
+    text = cluster.request("GET", path, cluster.scraper, worker=worker).content.decode()
     samples = [sample for family in text_string_to_metric_families(text) for sample in family.samples]
     return {(sample.name, *dict(sorted(sample.labels.items())).values()): sample.value for sample in samples}
 

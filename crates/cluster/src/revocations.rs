@@ -22,12 +22,16 @@ use crate::{
     },
 };
 
-/// The list with which a closed catalog must open in this `term`, if no earlier token is to count.
-pub(crate) async fn ending_all_tokens(catalog: &dyn Catalog, term: Term) -> Result<Bytes, Unavailable> {
+/// What a closed catalog will have once it opens.
+pub(crate) async fn in_closed_catalog(catalog: &dyn Catalog) -> Result<Revocations, Unavailable> {
     let (_, [confirmed, staged]) = Look::with(catalog, [Range::key(REVOKED), Range::key(&staged_key(REVOKED))]).await?;
-    let mut list: Revocations = overlay(&confirmed, &staged).get(REVOKED).and_then(|it| unseal(it)).unwrap_or_default();
+    Ok(overlay(&confirmed, &staged).get(REVOKED).and_then(|value| unseal(value)).unwrap_or_default())
+}
+
+/// What to store in place of `list`, if no token from before this `term` is to count.
+pub(crate) fn ending_all_tokens(mut list: Revocations, term: Term) -> Bytes {
     list.insert(EVERYONE.into(), revocation_number(term.count, 0));
-    Ok(seal(&list))
+    seal(&list)
 }
 
 impl Membership {

@@ -8,7 +8,10 @@
 use std::{
     fs, io,
     net::{Ipv4Addr, SocketAddr},
-    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     thread::{self, JoinHandle},
@@ -41,8 +44,7 @@ pub(super) fn keep_from_peers(data: &Path) -> &'static str {
 pub(super) enum Hidden {
     /// A port of a random loopback address, which no page can guess.
     Loopback(SocketAddr),
-    /// [`SOCKET_FILE`] in the folder where etcd is started. No other user can open it. Its name is removed once there is a handle,
-    /// as many tools cannot copy a folder with a socket.
+    /// [`SOCKET_FILE`] in this private folder, where etcd must be started. The handle outlasts a cleaning of temporary files.
     File(PathBuf, OnceLock<fs::File>),
 }
 
@@ -55,10 +57,13 @@ impl Hidden {
         std::net::TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0))?.local_addr().map(Self::Loopback)
     }
 
-    pub fn in_folder(folder: &Path) -> Self {
-        let path = folder.join(SOCKET_FILE);
-        let _ = fs::remove_file(&path);
-        Self::File(path, OnceLock::new())
+    /// It is not in the `member`'s own folder, as many tools cannot copy a socket.
+    pub fn in_private(member: &Path) -> io::Result<Self> {
+        let member = fs::metadata(member)?;
+        let folder = std::env::temp_dir().join(format!(".baton-etcd-{}-{}", member.dev(), member.ino()));
+        let _ = fs::remove_dir_all(&folder);
+        fs::DirBuilder::new().mode(0o700).create(&folder)?;
+        Ok(Self::File(folder, OnceLock::new()))
     }
 
     pub fn url(&self) -> String {
@@ -75,10 +80,10 @@ impl Hidden {
                 stream.set_nodelay(true)?;
                 Ok(Box::new(stream))
             }
-            Self::File(path, handle) => {
+            Self::File(folder, handle) => {
                 if handle.get().is_none() {
-                    let found = fs::File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
-                    fs::remove_file(path)?;
+                    let found =
+                        fs::File::options().read(true).custom_flags(libc::O_PATH).open(folder.join(SOCKET_FILE))?;
                     handle.get_or_init(|| found);
                 }
                 Ok(Box::new(UnixStream::connect(format!("/proc/self/fd/{}", handle.wait().as_raw_fd())).await?))

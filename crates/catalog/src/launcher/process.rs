@@ -82,11 +82,15 @@ impl Etcd {
         let socket = |port| SocketAddr::new(bound.ip(), peers.address(peers.me, port).port);
         let folder = data.parent().expect("the data is in the member's folder");
         let hidden = match &peers.peer_files {
-            Some(_) => Some(Hidden::in_folder(folder)),
+            Some(_) => Some(Hidden::in_private(folder)?),
             None if peers.credentials.is_none() && !peers.requires_own_host => Some(Hidden::on_loopback()?),
             None => None,
         };
         let for_clients = hidden.as_ref().map_or_else(|| peers.url(Port::Clients, socket(Port::Clients)), Hidden::url);
+        let mut command = etcd();
+        if let Some(Hidden::File(folder, _)) = &hidden {
+            command.current_dir(folder);
+        }
         let relay = match hidden {
             Some(hidden) => Some(Relay::start(socket(Port::Clients), hidden, !peers.requires_own_host).await?),
             None => None,
@@ -100,7 +104,6 @@ impl Etcd {
         let members = members.iter().map(|&member| format!("member-{member}={}", peers.peer_url(member)));
         let phantom = matches!(start, Start::Trial).then(|| format!("{PHANTOM}={}", peers.http.url("127.0.0.1:1", "")));
         let members: Vec<_> = members.chain(phantom).collect();
-        let mut command = etcd();
         command.args(SETTINGS).arg("--data-dir").arg(std::path::absolute(data)?).args([
             format!("--name=member-{}", peers.me),
             format!("--listen-client-urls={for_clients}"),
@@ -116,9 +119,6 @@ impl Etcd {
             _ if !peers.refuses_browsers => {}
             Some(files) => _ = command.args(mutual_tls(files, &["peer-"])),
             None => _ = command.arg(browsers::keep_from_peers(data)),
-        }
-        if peers.peer_files.is_some() {
-            command.current_dir(folder);
         }
         if peers.requires_own_host {
             command.arg(format!("--host-whitelist={HOST}"));

@@ -21,7 +21,7 @@ use crate::{
     fleet::{Fleet, MEMBERS_CHANGED, machines, member_key, name_some},
     index,
     member_list::MEMBERS,
-    revocations::ending_all_tokens,
+    revocations::{ending_all_tokens, in_closed_catalog},
 };
 
 /// What has come of it.
@@ -106,7 +106,7 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             tracing::warn!(
                 "so many disks are empty or forgotten that a revocation may be lost; any earlier token ends"
             );
-            let list = ending_all_tokens(catalog, state.control.term).await?;
+            let list = ending_all_tokens(in_closed_catalog(catalog).await?, state.control.term);
             swaps.push(stage(REVOKED, Some(list), catalog.new_revision())).await?;
         }
         let has_base = |it: &&Published| it.report.position() == base;
@@ -115,7 +115,8 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
         build_index(catalog, &mut swaps).await?;
         // A cluster of disk format 8 is founded anew too, and keeps its tokens.
         if witnesses.is_empty() {
-            swaps.put(REVOKED, ending_all_tokens(catalog, state.control.term).await?).await?;
+            let term = state.control.term;
+            swaps.push(Write::put(REVOKED, ending_all_tokens(Default::default(), term), term.tag)).await?;
         }
         swaps.put(LEVEL, crate::FEATURE_LEVEL.to_string()).await?;
     }
