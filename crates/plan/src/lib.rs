@@ -27,7 +27,7 @@ pub use fallibility::Fallibility;
 pub use fingerprint::{FetchFingerprint, SplitFingerprint, fingerprint_fetches, fingerprint_tables};
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
-pub use key_path::Passage;
+pub use key_path::{KeyColumn, Passage};
 pub use replan::*;
 pub use reuse::Reuse;
 pub use row_counter::{Count, RowCounter, Site, Subject};

@@ -33,6 +33,7 @@ pub use crate::{
     params::with_settings,
     predicate::Predicates,
     query::{FunctionText, scalar_function},
+    types::type_name,
 };
 
 /// A workflow file, read far enough to know its inputs. Only [`Self::compile`] says that it is free of errors.

@@ -37,7 +37,7 @@ mod submission;
 mod sweep_width;
 mod tuning;
 
-pub use baton_sql::{EDITION, ONLY_STARTS};
+pub use baton_sql::{EDITION, ONLY_STARTS, type_name};
 
 pub use crate::{
     cache::Submissions,

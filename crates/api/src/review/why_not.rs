@@ -43,7 +43,10 @@ pub(super) async fn why_not(
         let path = worker.key_path((&id, &page.status.uid), sink, key.positions(), is_careful).await?;
         let queries = Vec::from_iter(path.iter().map(|table| {
             let columns = Vec::from_iter(table.columns.iter().map(|column| identifier(column))).join(", ");
-            let equal = |(column, value): (&String, String)| format!("{} = {value}", identifier(column));
+            let equal = |((column, casts), value): (&(String, Vec<String>), String)| {
+                let cast = casts.iter().fold(identifier(column), |inner, to| format!("TRY_CAST({inner} AS {to})"));
+                format!("{cast} = {value}")
+            };
             let conditions = Vec::from_iter(table.key.iter().zip(key.constants()).map(equal));
             select(&columns, &table.name, &conditions, Some(MAX_ROWS as u64))
         }));
@@ -69,7 +72,10 @@ pub(super) async fn why_not(
     let drops =
         |step: usize| Some((step, path[step].sources.iter().position(|it| has_row[it.position] && !has_row[step])?));
     let (step, source) = (0..path.len()).rev().find_map(drops).unzip();
-    let step = step.unwrap_or(0);
+    let step = step.unwrap_or_else(|| {
+        // The key may be missing from a branch of a union that cannot be followed.
+        path.iter().rposition(|table| table.makes_key && !table.sources.is_empty()).unwrap_or(0)
+    });
     let shown = source.map_or(step, |source| path[step].sources[source].position);
     let rows = excerpt(&worker, (&page, None), shown, 0, MAX_ROWS).await?;
     let state = tables.state.into_iter().zip(saved.state.clone()).collect();

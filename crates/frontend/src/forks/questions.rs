@@ -1,10 +1,11 @@
 //! Queries about one version of a run. A scratch run repeats that iteration, with the queries as its sinks.
 
-use baton_plan::{Expr, Graph, Passage, StateLink};
+use baton_plan::{Expr, Graph, KeyColumn, Passage, StateLink};
 use baton_protocol::{
     Version,
     view::{Diagnostic, Phase, Refusal},
 };
+use baton_submission::type_name;
 use baton_types::in_file;
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +36,10 @@ pub struct PassedTable {
     pub name: String,
     /// Those of its columns that are made from what the run has fixed.
     pub columns: Vec<String>,
-    /// What it calls the key's columns.
-    pub key: Vec<String>,
+    /// What it calls the key's columns, each with the types that it is cast to on its way to the sink.
+    pub key: Vec<(String, Vec<String>)>,
+    /// See [`Passage::makes_key`].
+    pub makes_key: bool,
     /// The columns that hold `rules_hit`, each with its rule set.
     pub rules_hit: Vec<(String, String)>,
     /// The carried tables that it is made from.
@@ -123,7 +126,8 @@ fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>], is_careful
     let shown = |&Passage { node, ref key, .. }: &Passage| {
         let is_last = path.last().is_some_and(|last| last.node == node);
         let is_shown = |&column: &usize| {
-            let is_risk = is_careful && !is_last && may_fail[node][column] && !key.contains(&column);
+            let is_risk =
+                is_careful && !is_last && may_fail[node][column] && key.iter().all(|it| it.position != column);
             !is_unfixed[node][column] && !is_risk && in_file(graph.nodes[node].schema.field(column).data_type()).is_ok()
         };
         Vec::from_iter((0..graph.width(node)).filter(is_shown))
@@ -138,11 +142,13 @@ fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>], is_careful
             links.iter_mut().flatten().for_each(|links| links.retain_mut(renumber));
             KeySource { position, links }
         };
+        let key = |it: &KeyColumn| (name(&it.position), it.casts.iter().map(type_name).collect());
         let columns = shown(passage);
         PassedTable {
             name: passage.name.clone(),
             columns: columns.iter().map(name).collect(),
-            key: passage.key.iter().map(name).collect(),
+            key: passage.key.iter().map(key).collect(),
+            makes_key: passage.makes_key,
             rules_hit: columns.iter().filter_map(rule_set).collect(),
             carried: graph.carried_read_by(passage.node),
             sources: passage.sources.iter().map(source).collect(),
