@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_digest::{Digest, Digester};
-use baton_types::{Bounds, ColumnBounds, CsvOptions, Doubt, Pruned, map_leaves};
+use baton_types::{Bounds, ColumnBounds, CsvOptions, DeclaredColumn, Doubt, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -110,6 +110,21 @@ impl Snapshot {
     /// The columns whose statistics may have excluded some of its rows.
     pub fn pruned_by(&self) -> Vec<usize> {
         self.partition_bounds.iter().filter(|(_, known)| **known == Bounds::default()).map(|(at, _)| *at).collect()
+    }
+
+    /// The columns that the names of its folders give, and that the `spec` does not declare.
+    pub fn partition_types(&self, spec: &InputSpec) -> Vec<DeclaredColumn> {
+        let first = self.files.first().filter(|_| self.table.is_none());
+        let typed = |name: &str| {
+            let data_type = self.schema.field_with_name(name).ok()?.data_type().clone();
+            spec.declared(name).is_none().then(|| DeclaredColumn { name: name.into(), data_type })
+        };
+        first.into_iter().flat_map(|file| file.part.partition_columns()).filter_map(typed).collect()
+    }
+
+    /// Whether some of its files do not store the column.
+    pub fn is_optional(&self, column: &str) -> bool {
+        self.mapping.optional.contains(column)
     }
 
     /// Puts its affinity in the place of its fingerprints.

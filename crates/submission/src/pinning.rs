@@ -95,10 +95,20 @@ impl Pinning<'_> {
             snapshot.files.append(&mut input.pruned);
             snapshot.files.sort_by(|one, other| one.path.cmp(&other.path));
             let (path, Reach { filter, unread }) = (&self.paths[position], &self.reaches[position]);
-            let spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
+            let mut spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
+            // Another machine may survey it anew, and must prune it by the types that the filter was made for.
+            let kept = self.earlier[position].map(|_| snapshot.partition_types(&spec)).unwrap_or_default();
+            let doubts = Vec::from_iter(
+                snapshot.doubts.iter().filter(|it| kept.iter().any(|kept| kept.name == it.column)).cloned(),
+            );
+            spec.columns.extend(kept);
             let pin = pin_input(self.root, spec, unread, (snapshot, scope, origin));
-            // Another machine may have surveyed it anew.
-            let follow = move |(pinned, scope): (Snapshot, _)| {
+            let follow = move |(mut pinned, scope): (Snapshot, _)| {
+                // A declaration drops them.
+                let dropped = Vec::from_iter(
+                    doubts.into_iter().filter(|it| !pinned.doubts.iter().any(|own| own.column == it.column)),
+                );
+                pinned.doubts.extend(dropped);
                 Ok((pinned.following(self.earlier[position], &path.spec)?, scope))
             };
             pins.push(async move {
