@@ -78,7 +78,11 @@ class Cluster:
         given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None] + ["--deliver"] * deliver
         for name, listed in values.items():
-            if isinstance(listed, str | bytes) or not isinstance(listed, Iterable) or not (listed := list(listed)):
+            if (
+                isinstance(listed, str | bytes | Mapping)
+                or not isinstance(listed, Iterable)
+                or not (listed := list(listed))
+            ):
                 raise BatonError(f"a sweep needs a list of one or more values for `{name}`")
             escaped = (setting(name, value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
             options.append(f"--set={name}={','.join(escaped)}")

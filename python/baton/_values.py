@@ -59,6 +59,7 @@ def _as_table(rows: Any) -> pa.Table:
         names = dict.fromkeys(name for row in rows for name in row)
         rows = {name: [row.get(name) for row in rows] for name in names}
     if isinstance(rows, Mapping):
+        _require_one_order(rows)
         return pa.table({name: _as_column(name, values) for name, values in rows.items()})
     if _is_a(rows, "pandas", "DataFrame"):
         return _from_pandas(_with_index(rows))
@@ -74,9 +75,25 @@ def _as_table(rows: Any) -> pa.Table:
     return table.drop_columns(numbering)
 
 
+def _require_one_order(columns: Mapping[str, Any]) -> None:
+    """Columns are paired by position."""
+    indexes = [values.index for values in columns.values() if _is_a(values, "pandas", "Series")]
+    for name, values in columns.items():
+        if isinstance(values, set | frozenset) and len(columns) > 1:
+            raise TypeError(f"its column `{name}` is a set, which has no order; give a list")
+        if _is_a(values, "pandas", "Series") and not values.index.equals(indexes[0]):
+            raise TypeError(f"its column `{name}` has another index than those before it; give a DataFrame, or lists")
+
+
 def _as_column(name: str, values: Any) -> Any:
-    if not isinstance(values, list | tuple) and getattr(getattr(values, "dtype", None), "name", None) != "object":
+    if isinstance(values, Mapping | str | bytes | bytearray) or _is_a(values, "pandas", "DataFrame"):
+        raise TypeError(f"its column `{name}` is {values!r:.60}; give a list of values, or a list of rows")
+    if _is_a(values, "polars", "Series") and values.dtype == sys.modules["polars"].Object:
+        values = values.to_list()
+    if isinstance(values, pa.Array | pa.ChunkedArray) or str(getattr(values, "dtype", "object")) != "object":
         return values
+    if isinstance(values, Iterator):
+        values = list(values)
     with _taking(f"the column `{name}`"):
         column = pa.array(values)
     _require_same(name, values, column)
@@ -128,7 +145,8 @@ def _is_same(given: Any, taken: Any) -> bool:
     if isinstance(taken, dict):
         return all(_is_same(value, taken.get(key)) for key, value in dict(given).items())
     if isinstance(taken, list):
-        return all(_is_same(*pair) for pair in zip(given, taken, strict=True))
+        is_list = not isinstance(given, Mapping | str | bytes)
+        return is_list and all(_is_same(*pair) for pair in zip(given, taken, strict=True))
     if isinstance(given, datetime.datetime) and given.tzinfo and getattr(taken, "tzinfo", None):
         return not given - taken
     return bool((given.as_py() if isinstance(given, pa.Scalar) else given) == taken)

@@ -21,6 +21,13 @@ pub(super) fn admit(
             edition.admit(2, format_args!("the `inet` column `{}` of `{}`", host.column, input.name))?;
         }
     }
+    // Edition 2 gave NULLs where pandas has noted an index only in the footer. CSV files tell nothing of their variety.
+    for (at, field) in pinned.schema().fields().iter().enumerate().filter(|_| !pinned.variety.is_empty()) {
+        if field.data_type().is_signed_integer() && pinned.is_optional(field.name()) && is_read(at) {
+            edition
+                .admit(3, format_args!("the column `{}`, which some files of `{}` lack", field.name(), input.name))?;
+        }
+    }
     let (since, kind) = match &input.spec.service {
         Some(Service::Kafka(_)) => (1, "the topic"),
         Some(Service::Postgres(_)) => (1, "the PostgreSQL table"),

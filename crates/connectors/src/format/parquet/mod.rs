@@ -13,6 +13,7 @@ mod nesting;
 mod page_counts;
 mod page_layout;
 mod pages;
+mod range_index;
 mod rows;
 mod screen;
 mod statistics;
@@ -20,8 +21,11 @@ mod types;
 mod values;
 mod variety;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
+use parking_lot::Mutex;
+
+use self::range_index::RangeIndex;
 pub(crate) use self::{
     footer::Footer,
     rows::Rows,
@@ -53,12 +57,17 @@ impl Format for Parquet {
     }
 
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let survey = survey_each(opener, files, 32, |file, open| {
+        let indexes = Mutex::new(BTreeSet::new());
+        let mut survey = survey_each(opener, files, 32, |file, open| {
             let footer = Footer::read(open)?;
+            if let Some(index) = RangeIndex::of(&footer).filter(|_| footer.rows > 0) {
+                indexes.lock().insert(index.name);
+            }
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns: Vec::new() };
             let schema = as_declared(&file.path, &footer.schema, spec)?.into();
             Ok(FileSurvey { schema, rows: footer.rows, layout })
         })?;
+        indexes.into_inner().into_iter().for_each(|name| range_index::add_column(&mut survey, name));
         Ok(variety::with_guesses(survey, opener, files))
     }
 

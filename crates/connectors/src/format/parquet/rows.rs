@@ -13,6 +13,7 @@ use super::{
     fastparquet,
     footer::Footer,
     group::{Decoded, Group, Reading, Span},
+    range_index::RangeIndex,
     statistics::contradict,
     values::convert,
 };
@@ -47,6 +48,7 @@ pub(crate) struct Rows {
     decoded: Vec<usize>,
     /// For each wanted column, its place in `decoded`, if the file has it.
     order: Vec<Option<usize>>,
+    index: Option<RangeIndex>,
     /// Whether a column is declared to have another type than in the file. Our own decoder's integers would not tell theirs.
     is_retyped: bool,
     /// For each place in [`Wanted::pruned_by`], what the statistics say of each row group.
@@ -82,7 +84,10 @@ impl Rows {
     fn without_spans(file: Arc<OpenFile>, mut footer: Footer, wanted: Wanted) -> Result<Self> {
         footer.calendar.take_if(|_| wanted.spec.is_literal);
         footer.marks_missing_times &= !wanted.spec.is_literal;
-        let positions = columns::locate(&file.path, &wanted, &columns::names(&footer.schema))?;
+        let (index, mut names) = (RangeIndex::of(&footer), columns::names(&footer.schema));
+        names.extend(index.as_ref().map(|it| it.name.as_str()));
+        let positions = columns::locate(&file.path, &wanted, &names)?.into_iter();
+        let positions = Vec::from_iter(positions.map(|at| at.filter(|&at| at < footer.schema.fields().len())));
         let declared = declared::as_declared(&file.path, &footer.schema, &wanted.spec)?;
         for (field, position) in wanted.schema.fields().iter().zip(&positions) {
             let Some(position) = *position else { continue };
@@ -107,6 +112,7 @@ impl Rows {
             wanted,
             decoded,
             order,
+            index,
             spans: VecDeque::new(),
             next: VecDeque::new(),
             current: None,
@@ -133,7 +139,16 @@ impl Rows {
                     let Wanted { schema, columns, .. } = &self.wanted;
                     let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| {
                         let field = schema.field(column);
-                        let Some(place) = place else { return Ok(new_null_array(field.data_type(), rows)) };
+                        let Some(place) = place else {
+                            return match self.index.as_ref().filter(|index| index.name == *field.name()) {
+                                Some(index) => declared::convert(
+                                    &self.file.path,
+                                    &index.values(self.end_row..self.end_row + rows as u64),
+                                    field,
+                                ),
+                                None => Ok(new_null_array(field.data_type(), rows)),
+                            };
+                        };
                         let (name, wanted, position) = (field.name(), field.data_type(), self.decoded[place]);
                         let own = self
                             .wanted
