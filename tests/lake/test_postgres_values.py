@@ -24,6 +24,10 @@ RELOADS = {
     "rewritten": (COPY, "INSERT INTO b SELECT generate_series(101, 150); ALTER TABLE b ALTER n TYPE bigint"),
     "swapped": (COPY, "CREATE TABLE c AS TABLE a; DROP TABLE b; ALTER TABLE c RENAME TO b"),
     "refreshed": ("CREATE MATERIALIZED VIEW b AS TABLE a", "REFRESH MATERIALIZED VIEW b"),
+    "renamed": (
+        "CREATE MATERIALIZED VIEW b AS TABLE a; CREATE MATERIALIZED VIEW c AS SELECT generate_series(1, 150) n",
+        "ALTER TABLE b RENAME TO gone; ALTER TABLE c RENAME TO b",
+    ),
     "replaced": (
         "CREATE VIEW b AS SELECT generate_series(1, 100) n",
         "CREATE OR REPLACE VIEW b AS SELECT generate_series(1, 150) n",
@@ -86,6 +90,24 @@ def test_a_table_that_is_being_reloaded_is_of_the_others_moment(connected, datab
     with committed_once_awaited(database, change):
         query = "SELECT count(*) AS n FROM t UNION ALL SELECT count(*) FROM u"
         assert values(connected, f"{schema}.a", query, u=table(f"{schema}.{read}")) == [150, 150]
+
+
+def test_a_view_that_is_refreshed_concurrently_is_read_at_the_first_attempt(connected, database):
+    database.query(
+        """CREATE TABLE live AS SELECT 1 n; CREATE MATERIALIZED VIEW watched AS TABLE live;
+        CREATE UNIQUE INDEX ON watched (n); CREATE VIEW slow AS SELECT 1 n FROM pg_advisory_xact_lock_shared(7)"""
+    )
+    with database.connect() as session:
+        session.execute("SELECT pg_advisory_lock(7)")
+
+        def refresh():
+            wait_for("a reader", lambda: database.query("SELECT 1 FROM pg_locks WHERE NOT granted"))
+            database.query("INSERT INTO live VALUES (2); REFRESH MATERIALIZED VIEW CONCURRENTLY watched")
+            session.execute("SELECT pg_advisory_unlock(7)")
+
+        (job := threading.Thread(target=refresh)).start()
+        assert values(connected, "slow", "SELECT u.n FROM t, u", u=table("watched")) == [1]
+        job.join()
 
 
 def test_an_address_is_written_as_postgresql_writes_it(connected, database):

@@ -13,7 +13,8 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL 
 
 /// The transaction has a lock on all that it has read, also behind views and functions. A row's `xmax` is the low half
 /// of the id of the transaction that has replaced it. Nothing records what a function calls, so if a view or a policy
-/// uses any that is not built in, all count.
+/// uses any that is not built in, all count. A concurrent refresh replaces a view's row too, but only changes rows, and
+/// leaves it the file and the name that the newest catalog has.
 const IS_REDEFINED: &str = "\
     WITH used(id) AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'), \
     caller(classid, objid) AS ( \
@@ -23,7 +24,10 @@ const IS_REDEFINED: &str = "\
         SELECT xmax FROM pg_proc WHERE pronamespace::regnamespace::text !~ '^pg_temp_' AND EXISTS ( \
             SELECT FROM caller JOIN pg_depend USING (classid, objid) \
             WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)) UNION ALL \
-        SELECT xmax FROM pg_class WHERE oid IN (TABLE used) UNION ALL \
+        SELECT xmax FROM pg_class WHERE CASE WHEN oid IN (TABLE used) THEN relkind <> 'm' \
+            OR relfilenode IS DISTINCT FROM pg_relation_filenode(oid) \
+            OR ARRAY[(SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname]::text[] COLLATE \"C\" \
+               IS DISTINCT FROM (pg_identify_object_as_address(tableoid, oid, 0)).object_names END UNION ALL \
         SELECT xmax FROM pg_attribute WHERE attrelid IN (TABLE used) UNION ALL \
         SELECT xmax FROM pg_rewrite WHERE ev_class IN (TABLE used) UNION ALL \
         SELECT xmax FROM pg_inherits WHERE inhparent IN (TABLE used) UNION ALL \
