@@ -1,15 +1,10 @@
 """docs/tutorial.md works as it is written, and prints what it says."""
 
-import os
 import re
-import subprocess
-import sys
 
-from harness import BATON, ROOT, Processes
+from harness.manual import blocks, shell
 
-
-def blocks(language):
-    return re.findall(f"```{language}\n(.*?)```", (ROOT / "docs/tutorial.md").read_text(), re.DOTALL)
+PAGE = "docs/tutorial.md"
 
 
 def shortened(text):
@@ -18,12 +13,9 @@ def shortened(text):
 
 
 def test_the_tutorial(tmp_path):
-    (workflow,) = blocks("yaml")
+    (workflow,) = blocks(PAGE, "yaml")
     (tmp_path / "queue.yaml").write_text(workflow)
-    path = os.pathsep.join([str(BATON.parent), os.path.dirname(sys.executable), os.environ["PATH"]])
-    with Processes(PATH=path, PIP_NO_INDEX="1") as processes:
-        command = ["bash", "-ec", "".join(blocks("sh"))]
-        done = subprocess.run(command, cwd=tmp_path, env=processes.env, stdout=subprocess.PIPE, text=True, check=True)
-    assert len(blocks("text")) == 3
-    for shown in blocks("text"):
-        assert shortened(shown) in shortened(done.stdout)
+    printed = shell("".join(blocks(PAGE, "sh")), tmp_path, PIP_NO_INDEX="1")
+    assert len(blocks(PAGE, "text")) == 3
+    for shown in blocks(PAGE, "text"):
+        assert shortened(shown) in shortened(printed)
