@@ -1,5 +1,7 @@
 """A backup or a restore that says that it has worked has: beside other backups, damage, copies and earlier restores."""
 
+import itertools
+import json
 import shutil
 import signal
 import tarfile
@@ -280,8 +282,9 @@ def test_a_restored_stream_waits_for_its_data_root_to_be_allowed(place, old, tmp
         new.wait_for_phase("run", "finished")
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: R2-N-backups-an-output-folder-mixed-two-clusters")
-def test_nor_does_a_copy_of_the_cluster_carry_on_after_other_rows(tmp_path):
+@pytest.mark.parametrize("differs", [True, False])
+@pytest.mark.parametrize("is_named", [True, False], ids=["", "a folder that names no cluster"])
+def test_nor_does_a_copy_of_the_cluster_carry_on_after_other_rows(differs, is_named, tmp_path):
     results = "results", "run", "--out", tmp_path / "out"
     feed(tmp_path, 1)
     with Cluster(tmp_path / "old", 2) as old:
@@ -289,14 +292,42 @@ def test_nor_does_a_copy_of_the_cluster_carry_on_after_other_rows(tmp_path):
         old.wait_for_version("run", 1)
     shutil.copytree(old.folder, tmp_path / "copy")
     with Cluster(old.folder, 2) as old:
-        amend(old, tmp_path, "run")
+        if differs:
+            amend(old, tmp_path, "run")
         feed(tmp_path, 2, 3)
         old.wait_for_version("run", 3)
         old.command(*results)
+    if not is_named:
+        forget_cluster(tmp_path / "out")
     feed(tmp_path, 4)
     with Cluster(tmp_path / "copy", 2) as copy:
         copy.wait_for_phase("run", "finished")
-        refusal(copy, *results)
+        if differs:
+            assert "does not have the same rows" in refusal(copy, *results)
+        else:
+            assert answer(copy, *results)["rows"] == 1
+
+
+def forget_cluster(out):
+    """Leaves the folder as a42355aa writes it."""
+    noted = json.loads((note := out / ".baton/run.json").read_text())
+    del noted["cluster"]
+    note.write_text(json.dumps(noted))
+
+
+def test_a_folder_that_names_no_cluster_may_have_versions_that_are_gone(old, tmp_path):
+    feed(tmp_path, 1)
+    (file := tmp_path / "w.yaml").write_text(COUNTER.replace("4", "endless") + "retain: {versions: 3}")
+    old.command("submit", file, "--data", tmp_path, "--id", "run")
+    for version in itertools.count(1):
+        status = old.wait_for_version("run", version)
+        old.command("results", "run", "--out", tmp_path / "out")
+        feed(tmp_path, version + 1)
+        if status["oldest_version"] > 1:
+            break
+    old.wait_for_version("run", version + 1)
+    forget_cluster(tmp_path / "out")
+    assert answer(old, "results", "run", "--out", tmp_path / "out")["rows"] == 1
 
 
 @pytest.mark.parametrize("is_left_out", [True, False], ids=["left out", "damaged"])

@@ -24,7 +24,7 @@ use baton_protocol::{
     listing::RunQuery,
     orders::{CommandId, Quote},
     provenance::{CutList, FileList, Provenance},
-    view::{Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
+    view::{COPY_HEADER, Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use baton_security::{ISSUER, Scope, now_ms};
 use serde::Deserialize;
@@ -333,9 +333,10 @@ async fn page(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Answer<Response> {
     let page = query?.0.read(&worker, &id).await?;
+    let copy = worker.copy_identity(!page.status.unconfirmed).await?;
     let state_bytes = page.versions.iter().flat_map(|saved| &saved.state).map(|table| table.arrow.len()).sum();
     let encoded = baton_host::in_place(state_bytes, || codec::encode(&page));
-    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], encoded).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], [(COPY_HEADER, copy)], encoded).into_response())
 }
 
 /// A batch that a page has listed, with the run and the sink that it is of.

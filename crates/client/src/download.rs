@@ -34,10 +34,10 @@ pub struct Download {
 }
 
 impl Client {
-    /// Whether `output` was written from another cluster than the one that has answered so far.
+    /// Whether `output` may have been written from another cluster than the one that has answered so far.
     pub fn is_foreign(&self, output: &mut Output) -> bool {
         output.cluster = self.transport.cluster();
-        output.is_from_another_cluster()
+        output.may_be_from_another_cluster()
     }
 
     /// Fetches what `output` lacks of a run, and shows each event to `watch`.

@@ -6,7 +6,7 @@
 
 use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
-use baton_protocol::view::{API_HEADER, API_VERSION, Refusal};
+use baton_protocol::view::{API_HEADER, API_VERSION, COPY_HEADER, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reqwest::{
@@ -64,6 +64,8 @@ pub struct Transport {
     http: reqwest::Client,
     scheme: &'static str,
     origins: Arc<Mutex<Origins>>,
+    /// The [`COPY_HEADER`] of the latest page.
+    copy: Arc<Mutex<Option<u64>>>,
     token_dates: Option<Range<u64>>,
     /// When a [hedged](crate::hedge) request last asked many nodes for their roles.
     pub(crate) searched_widely_at: Arc<Mutex<Option<Instant>>>,
@@ -87,12 +89,20 @@ impl Transport {
             None => (builder, "http"),
         };
         let http = builder.build().expect("all that TLS needs has been loaded");
-        Self { http, scheme, origins: Arc::default(), token_dates: access.dates, searched_widely_at: Arc::default() }
+        Self {
+            http,
+            scheme,
+            origins: Arc::default(),
+            copy: Arc::default(),
+            token_dates: access.dates,
+            searched_widely_at: Arc::default(),
+        }
     }
 
     /// The identity of the cluster that has carried out its requests.
     pub(crate) fn cluster(&self) -> Option<String> {
-        self.origins.lock().first().map(|number| number.to_string())
+        let number = self.origins.lock().first()?;
+        Some(self.copy.lock().map_or_else(|| number.to_string(), |copy| format!("{number}/{copy}")))
     }
 
     /// By this machine's clock.
@@ -224,6 +234,9 @@ impl Transport {
         }
         if settles_cluster && response.status().is_success() {
             ours.learn(theirs);
+        }
+        if let Some(copy) = response.headers().get(COPY_HEADER) {
+            *self.copy.lock() = copy.to_str().ok().and_then(|it| it.parse().ok());
         }
         Ok(())
     }

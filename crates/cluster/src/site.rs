@@ -93,6 +93,12 @@ impl Membership {
         Ok(())
     }
 
+    /// The identity of this cluster's site, if it has been found to be a copy.
+    pub fn copy_identity(&self) -> Option<String> {
+        let site = self.whereabouts.found.lock().clone()?;
+        (!site.addresses.originals.is_empty()).then(|| site.identity.clone())
+    }
+
     /// It includes all that was confirmed before this call.
     pub async fn descent(&self) -> Result<Descent, Unavailable> {
         let site = self.site().await?;

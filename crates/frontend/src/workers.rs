@@ -76,6 +76,14 @@ impl Worker {
         self.parts.membership.site().await.map_err(unavailable)
     }
 
+    /// See [`COPY_HEADER`](baton_protocol::view::COPY_HEADER). Unless it `has_catalog`, it goes by what it has found before.
+    pub async fn copy_identity(&self, has_catalog: bool) -> Result<String, Refusal> {
+        if has_catalog {
+            self.parts.membership.part_from_original().await.map_err(unavailable)?;
+        }
+        Ok(self.parts.membership.copy_identity().unwrap_or_default())
+    }
+
     /// How many workers this one has heard of that have not left. It asks no one.
     pub fn members(&self) -> usize {
         self.parts.fleet.size()

@@ -24,6 +24,9 @@ pub const API_VERSION: &str = "5";
 /// Every answer has this header too: the identity of the worker's cluster, if it knows that.
 pub const CLUSTER_HEADER: &str = "baton-cluster";
 
+/// A page has this header. It tells a copy of a cluster's folders from its original, for which it is empty.
+pub const COPY_HEADER: &str = "baton-copy";
+
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {

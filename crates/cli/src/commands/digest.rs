@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -33,7 +34,7 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     for kind in kinds.iter().filter(|kind| kind.is_dir()) {
         for table in entries(kind)? {
             hasher.update(table.strip_prefix(&args.out)?.as_os_str().as_encoded_bytes());
-            rows += add_table(&table, Version::MAX, &mut hasher)?;
+            rows += add_table(&table, &(0..=Version::MAX), &mut hasher)?;
         }
     }
     let digest = Digest(hasher.digest128());
@@ -41,23 +42,23 @@ pub fn digest(args: Args, format: Format) -> Result<()> {
     Ok(())
 }
 
-/// That of the rows in a table's folder up to a version, unless there are none.
-pub fn of_table(table: &Path, last: Version) -> Result<Option<Digest>> {
+/// That of the rows in a table's folder that have these `versions`, unless there are none.
+pub fn of_table(table: &Path, versions: RangeInclusive<Version>) -> Result<Option<Digest>> {
     let mut hasher = Xxh3::new();
-    Ok((add_table(table, last, &mut hasher)? > 0).then(|| Digest(hasher.digest128())))
+    Ok((add_table(table, &versions, &mut hasher)? > 0).then(|| Digest(hasher.digest128())))
 }
 
-fn add_table(table: &Path, last: Version, hasher: &mut Xxh3) -> Result<usize> {
+fn add_table(table: &Path, wanted: &RangeInclusive<Version>, hasher: &mut Xxh3) -> Result<usize> {
     let mut columns = String::new();
     let add = |file: &PathBuf| {
-        add_rows(file, last, &mut columns, hasher).with_context(|| format!("cannot read {}", file.display()))
+        add_rows(file, wanted, &mut columns, hasher).with_context(|| format!("cannot read {}", file.display()))
     };
     entries(table)?.iter().map(add).sum()
 }
 
 /// Row by row, as where one file ends and the next begins depends on timing. Values count in the types that
 /// the run gave them, so the digest does not depend on how a release of Baton writes those types to Parquet. `columns` describes those of the file before.
-fn add_rows(file: &Path, last: Version, columns: &mut String, hasher: &mut Xxh3) -> Result<usize> {
+fn add_rows(file: &Path, wanted: &RangeInclusive<Version>, columns: &mut String, hasher: &mut Xxh3) -> Result<usize> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
     let mut footer = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     let schema = match footer.find(|pair| pair.key == PLAN_SCHEMA_KEY).and_then(|pair| pair.value.as_deref()) {
@@ -74,10 +75,10 @@ fn add_rows(file: &Path, last: Version, columns: &mut String, hasher: &mut Xxh3)
     for batch in reader.build()? {
         let batch = batch?;
         let versions = batch.column_by_name("_version").and_then(|column| column.as_primitive_opt::<Int64Type>());
-        let batch = batch.slice(
-            0,
-            versions.map_or(batch.num_rows(), |it| it.values().partition_point(|it| it.unsigned_abs() <= last)),
-        );
+        let start = versions.map_or(0, |it| it.values().partition_point(|it| it.unsigned_abs() < *wanted.start()));
+        let end = versions
+            .map_or(batch.num_rows(), |it| it.values().partition_point(|it| it.unsigned_abs() <= *wanted.end()));
+        let batch = batch.slice(start, end.saturating_sub(start));
         let columns = batch.columns().iter().zip(schema.fields());
         let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
         converter

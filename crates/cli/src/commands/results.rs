@@ -36,16 +36,7 @@ pub async fn results(args: Args, format: Format) -> Result<()> {
             if args.follow { (Until::End, Progress::new()) } else { (Until::Saved, Progress::quiet()) };
         Outcome::of(client.download(id, output, until, move |event| progress.show(event)).await?, began).await
     };
-    let mut outcome = fetch(Output::open(&args.out, id)?).await;
-    if outcome.is_err()
-        && let Ok(mut output) = Output::open(&args.out, id)
-        && client.is_foreign(&mut output)
-    {
-        require_same_rows(&client, id, &args.out, &output).await?;
-        output.forget_cluster();
-        outcome = fetch(output).await;
-    }
-    let outcome = outcome?;
+    let outcome = carry_on(&client, id, Output::open(&args.out, id)?, fetch).await?;
     match outcome.report(&args.out, format) {
         // Only what has been released was asked for, and all of that is written.
         Err(cut_short) if !args.follow => show::note(cut_short),
@@ -54,18 +45,40 @@ pub async fn results(args: Args, format: Format) -> Result<()> {
     Ok(())
 }
 
-/// A restored run may have other rows than its original had. So all that it has is fetched, and compared with the folder.
-async fn require_same_rows(client: &Client, id: &str, out: &Path, output: &Output) -> Result<()> {
-    let fresh = tempfile::tempdir()?;
+/// Has `fetch` write to the `output`. Another cluster than the folder's may do that only after the same rows.
+pub async fn carry_on(
+    client: &Client,
+    id: &str,
+    output: Output,
+    fetch: impl AsyncFn(Output) -> Result<Outcome>,
+) -> Result<Outcome> {
+    let out = output.path().to_owned();
+    let outcome = fetch(output).await;
+    if outcome.is_err()
+        && let Ok(mut output) = Output::open(&out, id)
+        && client.is_foreign(&mut output)
+    {
+        require_same_rows(client, id, &output).await?;
+        output.accept_cluster()?;
+        return fetch(output).await;
+    }
+    outcome
+}
+
+/// A restored or copied run may have other rows than its original had. So all that it has is fetched, and compared with the folder.
+async fn require_same_rows(client: &Client, id: &str, output: &Output) -> Result<()> {
+    let (out, fresh) = (output.path(), tempfile::tempdir_in(output.spare_folder())?);
     let (status, _) =
         client.download(id, Output::open(fresh.path(), id)?, Until::Saved, |_| ()).await?.written().await?;
+    // Nothing speaks against a folder that names no cluster, so it may have versions that `retain` has removed.
+    let first = if output.names_its_cluster() { 0 } else { status.oldest_version };
     for (table, last) in output.last_versions() {
         let (theirs, own) = (out.join(&table), fresh.path().join(&table));
         ensure!(
             last <= status.saved_version
                 && own.exists()
-                && digest::of_table(&theirs, last)? == digest::of_table(&own, last)?,
-            "{} holds {table} up to version {last} from another cluster, and this one does not have the same rows; choose another --out",
+                && digest::of_table(&theirs, first..=last)? == digest::of_table(&own, first..=last)?,
+            "{} holds {table} up to version {last}, and this cluster does not have the same rows; choose another --out",
             out.display()
         );
     }

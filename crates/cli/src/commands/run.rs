@@ -9,7 +9,12 @@ use anyhow::{Result, anyhow};
 use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
-use super::{explain, results::Outcome, status::note_if_on_one_host, submit};
+use super::{
+    explain,
+    results::{Outcome, carry_on},
+    status::note_if_on_one_host,
+    submit,
+};
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, connect, parse_count, parse_id, parse_size},
     interrupt::{Interrupt, Interrupted},
@@ -124,11 +129,14 @@ impl Job<'_> {
             let began = Instant::now();
             submit::send(&client, self.source, &self.submission, self.format).await?;
             show::note(format_args!("submitted as {id}"));
-            let mut progress = Progress::new();
-            let mut download = client.download(id, self.output, Until::End, |event| progress.show(event)).await?;
-            drop(progress);
-            download.status = await_delivery(&client, download.status).await?;
-            let outcome = Outcome::of(download, began).await;
+            let fetch = async |output| {
+                let mut progress = Progress::new();
+                let mut download = client.download(id, output, Until::End, |event| progress.show(event)).await?;
+                drop(progress);
+                download.status = await_delivery(&client, download.status).await?;
+                Outcome::of(download, began).await
+            };
+            let outcome = carry_on(&client, id, self.output, fetch).await;
             if self.explain {
                 explain::note(&client, id).await;
             }

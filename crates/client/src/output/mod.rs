@@ -136,14 +136,29 @@ impl Output {
         Ok(())
     }
 
-    pub(crate) fn is_from_another_cluster(&self) -> bool {
-        let noted = self.owner.as_ref().and_then(|owner| owner.cluster.as_ref());
-        noted.zip(self.cluster.as_ref()).is_some_and(|(noted, own)| noted != own)
+    pub(crate) fn may_be_from_another_cluster(&self) -> bool {
+        self.cluster.is_some() && self.owner.as_ref().is_some_and(|owner| owner.cluster != self.cluster)
+    }
+
+    /// Whether it says which cluster its rows have come from.
+    pub fn names_its_cluster(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.cluster.is_some())
     }
 
     /// Lets another cluster carry on, whose rows have proved to be the same.
-    pub fn forget_cluster(&mut self) {
-        self.owner.iter_mut().for_each(|owner| owner.cluster = None);
+    pub fn accept_cluster(&mut self) -> Result<(), Error> {
+        self.owner.iter_mut().for_each(|owner| owner.cluster = self.cluster.clone());
+        self.owner.iter().try_for_each(|owner| self.write_note(OWNER, owner))
+    }
+
+    /// As the user has named it.
+    pub fn path(&self) -> &Path {
+        self.root.path()
+    }
+
+    /// A folder on the same disk, which the next writer empties.
+    pub fn spare_folder(&self) -> &Path {
+        self.drafts.path()
     }
 
     /// The folder of each table, and the last version that it has.
@@ -191,15 +206,8 @@ impl Output {
         let run = Owner::of(page, self.cluster.clone().or_else(|| self.owner.as_ref()?.cluster.clone()));
         match &self.owner {
             Some(owner) if *owner == run => {}
-            Some(owner) if *owner == Owner::of(page, None) => {
-                self.write_note(OWNER, &run)?;
-                self.owner = Some(run);
-            }
-            Some(owner) if owner.uid == run.uid && self.is_from_another_cluster() => {
-                return Err(taken(
-                    self.root.path(),
-                    "another cluster's output of this run, which only `baton results` compares",
-                ));
+            Some(owner) if owner.uid == run.uid && self.may_be_from_another_cluster() => {
+                return Err(taken(self.root.path(), "another cluster's output of this run"));
             }
             Some(owner) if owner.uid == run.uid => return Err(self.damaged()),
             Some(owner) => {
