@@ -8,7 +8,6 @@ import re
 import lightgbm
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 import yaml
 from deltalake import write_deltalake
 from pyiceberg.catalog.rest import RestCatalog
