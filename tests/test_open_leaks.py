@@ -78,10 +78,9 @@ def test_the_catalog_has_no_extreme_of_a_column(runs):
     assert not [n for n in near if any(it in contents for it in (varint(2 * n), n.to_bytes(8), b"%d" % n))]
 
 
-@still_open("S14-the-cache-keeps-rows-of-deleted-runs")
 def test_cached_rows_leave_the_disks_with_the_last_run_that_used_them(runs):
     runs.put("t/a.parquet", {"name": NAMES})
     run = runs.finish(reading("t/", "SELECT max(length(name)) AS n FROM t"))
     wait_for("the cache to be written", lambda: has_a_name(runs.cluster, "worker"))
     runs.cluster.command("delete", run)
-    wait_for("the rows to go", lambda: not has_a_name(runs.cluster, "worker"), timeout=10)
+    wait_for("the rows to go", lambda: not has_a_name(runs.cluster, "worker"))

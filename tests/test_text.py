@@ -137,8 +137,6 @@ def test_the_message_outlasts_a_restart_and_goes_with_its_run(tmp_path):
     def copies():
         try:
             files = [file for folder in own.folder.glob("worker*") for file in folder.rglob("*") if file.is_file()]
-            # The input has the same word, and its cached columns belong to no run.
-            files = [file for file in files if not file.match("cache/*/columns/*")]
             return sum(CANARY.encode() in file.read_bytes() for file in files)
         except FileNotFoundError:
             return None

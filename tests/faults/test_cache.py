@@ -154,17 +154,16 @@ def test_another_workflow_and_a_restarted_fleet_read_no_column_twice(data, tmp_p
         assert runs.run(OTHER.replace("id % 3", "(id + cents) % 3")) == (0, 4 * SALES, 0)
 
 
-def test_a_deleted_run_takes_its_tables_off_the_disks_and_leaves_the_columns(data, tmp_path):
-    with Fleet(tmp_path, 3, members=1, **SMALL_SPLITS) as fleet:
+def test_a_deleted_run_takes_its_tables_and_columns_off_the_disks(data, tmp_path):
+    """Most of these workers have none of its checkpoints."""
+    with Fleet(tmp_path, 7, members=1, **SMALL_SPLITS) as fleet:
         runs = Runs(fleet, data)
         runs.run(STAYING)
         with runs.restart():
-            columns = cache_files(fleet, "columns")
-            assert columns and cache_files(fleet, "tables")
+            assert cache_files(fleet, "columns") and cache_files(fleet, "tables")
         fleet.command("delete", runs.status["id"])
-        wait_for("the tables to go", lambda: not cache_files(fleet, "tables"))
-        assert cache_files(fleet, "columns") == columns
-        assert runs.run(STAYING) == (0, STAYING_VALUES, 0)
+        wait_for("the files to go", lambda: not cache_files(fleet))
+        assert runs.run(STAYING) == (STAYING_VALUES, 0, 0)
 
 
 def test_fetched_columns_serve_another_workflow_that_asks_the_same_table_for_the_same_keys(data, tmp_path):

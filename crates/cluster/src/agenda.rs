@@ -50,7 +50,7 @@ impl Agenda {
     /// Waits for so long, and listens for deletions. A worker without files need not.
     pub async fn rest(&mut self, cluster: &Cluster, time: Duration) {
         let until = cluster.fleet.tick(time);
-        if cluster.local_store.has_runs() {
+        if cluster.local_store.has_runs() || !cluster.registry.seen.cached_runs.lock().is_empty() {
             self.deletions.listen_until(until).await;
         }
         tokio::time::sleep_until(until).await;

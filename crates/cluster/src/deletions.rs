@@ -7,6 +7,7 @@ use baton_protocol::{checkpoint::RunKey, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
+    Registry,
     cluster::Cluster,
     index::{DELETED, deleted_key},
 };
@@ -14,6 +15,7 @@ use crate::{
 /// The slots as they were when this disk last had no deleted run. If the file is lost or damaged, more records are read.
 const PATH: &str = "deletions/slots";
 const READ_IN_A_ROUND: usize = 512;
+const READ_FOR_THE_CACHE: usize = 32;
 
 pub(crate) struct Deletions {
     watch: Watch,
@@ -22,6 +24,19 @@ pub(crate) struct Deletions {
     is_unsaved: bool,
     /// The runs of slots that have changed, until their records are read.
     doubted: BTreeSet<RunKey>,
+}
+
+impl Registry {
+    /// Has this worker [see](crate::seen::Seen) the deletion of these runs too, of which its cache has files.
+    pub async fn follow_deletions(&self, runs: BTreeSet<RunKey>) {
+        let before = std::mem::replace(&mut *self.seen.cached_runs.lock(), runs.clone());
+        // One may have been deleted before it was followed.
+        self.seen.unread_cached_ids.lock().extend(runs.difference(&before).map(|run| run.id.clone()));
+        let ids = Vec::from_iter(self.seen.unread_cached_ids.lock().iter().take(READ_FOR_THE_CACHE).cloned());
+        if self.get_many(&ids).await.is_ok() {
+            self.seen.unread_cached_ids.lock().retain(|id| !ids.contains(id));
+        }
+    }
 }
 
 impl Deletions {
@@ -43,8 +58,8 @@ impl Deletions {
         let slots = self.watch.entries().values().filter(|slot| self.slots.get(&slot.key) != Some(&slot.revision));
         let changed = BTreeMap::from_iter(slots.map(|slot| (slot.key.clone(), slot.revision)));
         if !changed.is_empty() {
-            self.doubted
-                .extend(local_store.runs().into_iter().filter(|run| changed.contains_key(&deleted_key(&run.id))));
+            let runs = local_store.runs().into_iter().chain(registry.seen.cached_runs.lock().clone());
+            self.doubted.extend(runs.filter(|run| changed.contains_key(&deleted_key(&run.id))));
             self.slots.extend(changed);
             self.is_unsaved = true;
         }

@@ -16,6 +16,9 @@ pub struct Seen {
     records: Shared<BTreeMap<String, [Option<Arc<RunRecord>>; 2]>>,
     active: Mutex<BTreeSet<String>>,
     has_all: OnceLock<bool>,
+    /// See [`Registry::follow_deletions`](crate::Registry::follow_deletions).
+    pub(crate) cached_runs: Mutex<BTreeSet<baton_protocol::checkpoint::RunKey>>,
+    pub(crate) unread_cached_ids: Mutex<BTreeSet<String>>,
 }
 
 impl Seen {

@@ -83,7 +83,7 @@ pub(super) async fn open(executor: &Arc<Executor>, stage: StageId, piece: Piece,
             Origin::Unread
         } else if !is_on {
             Origin::Source
-        } else if let Some(parts) = cache.get(key) {
+        } else if let Some(parts) = cache.get_column(key, &executor.start.run) {
             let batches = parts[0].spill_buffers.iter().map(|buffer| buffer.batch().expect("a column is not spilled"));
             rest = CachedColumn::decoded(batches.map(|batch| batch.column(0).clone()));
             Origin::Memory
@@ -218,7 +218,7 @@ impl Scan {
             total.add(&Amount { columns: 1, ..amount });
             if let Some(recorded) = recorded {
                 let schema = Arc::new(Schema::new([schema.fields()[position].clone()]));
-                cache.keep(key, vec![Stored::new(schema, recorded)]);
+                cache.keep_table(key, &self.executor.start.run, 0, vec![Stored::new(schema, recorded)]);
             }
         }
         cache.columns.count(&scanned);

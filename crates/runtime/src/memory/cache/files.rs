@@ -1,7 +1,7 @@
 //! The cache's files on the worker's disk. Each is one entry, and its name holds the entry's key and its size, so a new
 //! process learns what it has from a listing. No file is ever fsynced, and none is believed before it is checked.
 //!
-//! The name of a table's file ends with the run that it was written for. A column belongs to no run.
+//! The name of a file ends with the run that it was written for, and it goes when that run is deleted.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,6 +12,7 @@ use std::{
     },
 };
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use baton_columns::Batch;
 use baton_host::{Host, is_stall};
 use baton_protocol::{checkpoint::RunKey, codec};
@@ -226,8 +227,9 @@ impl Files {
     fn path(&self, key: Key, File { bytes, run, .. }: &File) -> String {
         let kind = if key.is_column() { "columns" } else { "tables" };
         let run = run.as_ref().map_or(String::new(), |run| format!("+{}@{}", run.id, run.generation));
-        let key = String::from_iter(codec::encode(&key).iter().map(|byte| format!("{byte:02x}")));
-        format!("{FOLDER}/{:032x}/{kind}/{key}-{bytes}{run}", self.host.runtime.build_id())
+        // In hexadecimal it would leave no room for the longest id.
+        let key = BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&key));
+        format!("{FOLDER}/{:032x}/{kind}/{key}.{bytes}{run}", self.host.runtime.build_id())
     }
 }
 
@@ -236,12 +238,10 @@ fn worth(key: Key, clock: u64) -> u64 {
 }
 
 fn parse(path: &str) -> Option<(Key, File)> {
-    let (key, rest) = path.rsplit_once('/')?.1.split_once('-')?;
+    let (key, rest) = path.rsplit_once('/')?.1.split_once('.')?;
     let (bytes, run) = rest.split_once('+').map_or((rest, None), |(bytes, run)| (bytes, run.split_once('@')));
     let run = run.and_then(|(id, generation)| Some(RunKey { id: id.into(), generation: generation.parse().ok()? }));
-    let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
-    let key: Vec<u8> = key.as_bytes().chunks(2).map(byte).collect::<Option<_>>()?;
-    let key = codec::decode(&key).ok()?;
+    let key = codec::decode(&BASE64_URL_SAFE_NO_PAD.decode(key).ok()?).ok()?;
     Some((key, File { bytes: bytes.parse::<u32>().ok()?.into(), run, worth: worth(key, 0), hold: Hold::default() }))
 }
 

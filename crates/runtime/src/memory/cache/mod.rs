@@ -109,7 +109,7 @@ struct Entry {
     bytes: u64,
     /// For a share, a digest of the epoch that has built it, and of which table of its plan that was.
     built_by: u64,
-    /// For a table, the last run that has used it. Its file will be that run's.
+    /// For a table or a column, the last run that has used it. Its file will be that run's.
     run: Option<RunKey>,
     last_use: u64,
     is_favourite: bool,
@@ -153,11 +153,27 @@ impl Cache {
         Some(entry.parts.clone())
     }
 
+    /// A column, if it is in memory. Its file may have gone with an earlier run, and is then written for this one.
+    pub fn get_column(&self, key: Key, run: &RunKey) -> Option<Parts> {
+        self.hand_to(&mut self.entries.lock(), key, run);
+        self.get(key)
+    }
+
+    fn hand_to(&self, entries: &mut Entries, key: Key, run: &RunKey) {
+        let Some(entry) = entries.by_key.get_mut(&key) else { return };
+        entry.run = Some(run.clone());
+        if self.files.wants(key, entry.bytes) {
+            entries.unwritten.entry(key).or_insert_with(Instant::now);
+        }
+    }
+
+    /// For what stays in memory.
     pub fn keep(&self, key: Key, parts: Parts) {
+        assert!(!key.is_lasting(), "every file belongs to a run");
         self.insert(key, None, 0, parts);
     }
 
-    /// The same for a prepared table, whose file is removed when `run` is deleted.
+    /// The same for a prepared table or a column, whose file is removed when `run` is deleted.
     pub fn keep_table(&self, key: Key, run: &RunKey, built_by: u64, parts: Parts) {
         self.insert(key, Some(run.clone()), built_by, parts);
     }

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_plan::{Placement, Plan, Scope, Source, TableId, Target, fingerprint_fetches};
-use tokio::time::Instant;
 
 use super::{
     Cache, Entries, Extent, Key, SplitKey, files::Hold, is_kept, is_resumable, is_split_wise,
@@ -146,12 +145,7 @@ impl Pinning<'_> {
 
     fn note_use(&mut self, key: Key) {
         self.touch(key, self.entries.clock);
-        let Some(entry) = self.entries.by_key.get_mut(&key) else { return };
-        // Its file may have gone with an earlier run.
-        entry.run = Some(self.start.run.clone());
-        if self.cache.files.wants(key, entry.bytes) {
-            self.entries.unwritten.entry(key).or_insert_with(Instant::now);
-        }
+        self.cache.hand_to(self.entries, key, &self.start.run);
     }
 
     fn touch(&mut self, key: Key, clock: u64) {

@@ -2,7 +2,7 @@
 //!
 //! It stays out of the way of runs: it writes while the worker has none, and otherwise only what has waited long or is
 //! about to be dropped from memory. It leaves part of the disk free, and removes files when others take of that part.
-//! It also removes the tables of deleted runs.
+//! It also removes the files of deleted runs.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use baton_cluster::Registry;
 use baton_columns::Batch;
 use baton_host::{Disk, Space};
 use baton_protocol::checkpoint::RunKey;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Cache, Key, key::fingerprint_of_parts};
 use crate::Executors;
@@ -49,6 +49,7 @@ pub(crate) async fn write_when_idle(executors: Arc<Executors>, registry: Arc<Reg
         }
         let wait = if executors.count() == 0 || now < hurried_until { Duration::ZERO } else { LONGEST_WAIT };
         let Some(key) = cache.next_to_write(wait).filter(|_| now >= paused_until) else {
+            let _ = timeout(LOOK_GAP, registry.follow_deletions(cache.files.runs())).await;
             forget_deleted_runs(&executors, &registry);
             let _ = timeout_at(executors.fleet.tick(LOOK_GAP), memory.spilling.notified()).await;
             continue;
