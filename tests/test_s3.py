@@ -17,6 +17,7 @@ from faults.fleet import Fleet, kill, start
 from faults.test_inputs import NO_COPIES, wait_for_change
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
+from harness.queries import rows_of, write
 from harness.s3 import KEY, PAGES, S3, SECRET, TOKEN, Proxy
 
 
@@ -180,6 +181,18 @@ def test_an_outage_costs_only_time_and_a_stream_is_waited_for(fault, s3, proxy, 
     s3.upload(run.data / "days", run.bucket, "data/days")
     run.results()
     oracle.compare(run.want, tmp_path / "got")
+
+
+@pytest.mark.parametrize("fault", ["no_route", "no_bucket"])
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_404_for_a_listing_drops_no_partition(fault, times, s3, proxy, cluster, tmp_path):
+    files = {f"claims/region={it}/a.parquet": pa.table({"cents": [100]}) for it in "abc"}
+    workflow, data = write(tmp_path, files, "SELECT count(cents) AS n FROM t", {"path": "claims/"})
+    s3.upload(data, bucket := s3.new_bucket(), "data")
+    left = [fault] * times
+    proxy.fault = lambda _, asked: left.pop() if left and asked.endswith("region%3Db%2F") else None
+    assert rows_of(cluster, cluster.submit(workflow, f"s3://{bucket}/data")) == [(3,)]
+    assert not left
 
 
 @pytest.mark.parametrize("who", [0, 1], ids=["coordinator", "other"])

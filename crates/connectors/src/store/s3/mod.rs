@@ -196,12 +196,20 @@ impl Store for Prefix {
 impl Prefix {
     fn list(&self, path: &str) -> Result<ListResult> {
         let (store, folder) = (self.store()?, self.key(path)?);
-        wait(async move { store.list_with_delimiter(Some(&folder)).await }).map_err(|error| match error {
-            Error::NotFound { .. } => {
-                InputError::missing(path, format!("does not exist: there is no bucket {}", self.bucket))
+        let look = || {
+            let (store, folder) = (store.clone(), folder.clone());
+            wait(async move { store.list_with_delimiter(Some(&folder)).await })
+        };
+        // An empty prefix has a listing too, so no other 404 says that a folder is missing. See `is_absent`.
+        match look().or_else(|error| if matches!(error, Error::NotFound { .. }) { look() } else { Err(error) }) {
+            Err(error) if is_absent(&error) => {
+                Ok(ListResult { common_prefixes: Vec::new(), objects: Vec::new(), extensions: Default::default() })
             }
-            error => request_error(path, &error),
-        })
+            Err(error) if first_cause(&error).to_string().ends_with("NoSuchBucket") => {
+                Err(InputError::denied(path, format!("the object store: there is no bucket {}", self.bucket)))
+            }
+            listed => listed.map_err(|error| request_error(path, &error)),
+        }
     }
 
     /// Credentials may be good for the data root alone, or for a part of it that has `path`. Whether the folder that holds
