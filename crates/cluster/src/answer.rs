@@ -44,6 +44,10 @@ impl Cluster {
             Request::IsOutreached(others) => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
             Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
             Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
+            Request::HasRoom => {
+                let is_roomy = fleet.host.disk.space().await.is_none_or(|it| it.free_bytes > it.size_bytes / 8);
+                yes_or_no(is_roomy || partial_partitions::can_keep_files(fleet).await)
+            }
             Request::HasLevel(level) => yes_or_no(level <= crate::FEATURE_LEVEL),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),

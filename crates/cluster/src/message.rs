@@ -48,6 +48,8 @@ pub enum Request {
     Members,
     /// Gets [`Reply::Process`], or [`Reply::No`] from a worker that has yet to list itself.
     Process,
+    /// From feature level 13 on. Gets [`Reply::No`] from a worker whose disk is too full to take a file.
+    HasRoom,
 }
 
 /// The answer to a [`Request`].

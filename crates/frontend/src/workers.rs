@@ -118,15 +118,22 @@ impl Worker {
     }
 
     async fn ping_all(&self, members: &[Member]) -> Vec<WorkerStatus> {
-        let replies = join_all(members.iter().map(|member| self.parts.fleet.call(member, &Request::Ping))).await;
+        let (fleet, may_ask) = (&self.parts.fleet, self.parts.membership.is_upgraded().await.unwrap_or(false));
+        let ask = |member| async move {
+            let reply = fleet.call(member, &Request::Ping).await;
+            let has_disk = matches!(reply, Ok(Reply::Alive { has_stalled_disk: false, .. }));
+            (reply, may_ask && has_disk && matches!(fleet.call(member, &Request::HasRoom).await, Ok(Reply::No)))
+        };
+        let replies = join_all(Vec::from_iter(members.iter().map(ask))).await;
         let mut workers = Vec::new();
-        for (member, reply) in members.iter().cloned().zip(replies) {
+        for (member, (reply, is_full)) in members.iter().cloned().zip(replies) {
             workers.push(WorkerStatus {
                 up: matches!(reply, Ok(Reply::Alive { .. })),
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
                     Ok(Reply::Alive { awaits_rescue: true, .. }) => Some(AWAITS_RESCUE.into()),
+                    _ if is_full => Some("its disk is full".into()),
                     Ok(Reply::No) => Some("it cannot read its records from its disk".into()),
                     reply => reply.err().map(|error| error.to_string()),
                 },

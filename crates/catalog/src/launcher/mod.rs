@@ -23,7 +23,12 @@ mod stamping;
 #[cfg(target_os = "linux")]
 mod watchdog;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{bail, ensure};
 use parking_lot::Mutex;
@@ -68,12 +73,14 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         is_rebuilding: false,
         generation: Some(disk.generation()),
     }));
-    let (router, bound) = (peers.router(report.clone()), listener.local_addr()?);
+    let is_absent = Arc::<AtomicBool>::default();
+    let (router, bound) = (peers.router(report.clone(), is_absent.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
         peers,
         bound,
         disk,
         report,
+        is_absent,
         most_present: 0,
         waiting_since: Instant::now(),
         failed_attempts: 0,
@@ -91,6 +98,7 @@ struct Launcher {
     bound: SocketAddr,
     disk: Disk,
     report: Arc<Mutex<Report>>,
+    is_absent: Arc<AtomicBool>,
     /// The most members that have answered at once, since there last was a quorum or no majority.
     most_present: usize,
     waiting_since: Instant,
@@ -127,11 +135,26 @@ impl Launcher {
                 if std::mem::replace(&mut last_error, format!("{error:#}")) != last_error {
                     tracing::warn!("etcd member will try again: {last_error}");
                 }
+                self.await_writable_disk().await;
                 // Partly at random, so that two members that got in each other's way do not do so again.
                 self.failed_attempts += 1;
                 sleep(POLL * (rand::random_range(1..5) + self.failed_attempts.min(7).pow(2))).await;
             }
         }
+    }
+
+    /// It can neither vote nor give up its data meanwhile. So the others must do without it, as if it were dead.
+    async fn await_writable_disk(&mut self) {
+        while let Err(error) = self.on_disk(Disk::probe).await
+            && error.kind() != std::io::ErrorKind::StorageFull
+        {
+            if !self.is_absent.swap(true, Relaxed) {
+                tracing::warn!("etcd member stays away until its disk takes writes: {error}");
+            }
+            sleep(PROBE_WITHIN).await;
+            self.waiting_since = Instant::now();
+        }
+        self.is_absent.store(false, Relaxed);
     }
 
     async fn give_up_data(&mut self, damage: Damage) {

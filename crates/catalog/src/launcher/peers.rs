@@ -1,6 +1,10 @@
 //! The members, their ports, and requests for their launchers' reports.
 
-use std::{fmt::Display, sync::Arc};
+use std::{
+    fmt::Display,
+    sync::Arc,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
@@ -93,9 +97,14 @@ impl Peers {
     }
 
     /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
-    pub fn router(&self, report: Arc<Mutex<Report>>) -> Router {
+    /// While it `is_absent`, they get no report.
+    pub fn router(&self, report: Arc<Mutex<Report>>, is_absent: Arc<AtomicBool>) -> Router {
         let members = self.description();
-        Router::new().route(REPORT_PATH, get(async move || Json((members, *report.lock()))))
+        let answer = async move || match is_absent.load(Relaxed) {
+            true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            false => Ok(Json((members, *report.lock()))),
+        };
+        Router::new().route(REPORT_PATH, get(answer))
     }
 
     pub async fn report(&self, member: usize) -> Option<Report> {

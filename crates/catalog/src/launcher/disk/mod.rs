@@ -233,6 +233,12 @@ impl Disk {
         }
     }
 
+    /// Fails unless the disk takes a write.
+    pub fn probe(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.root)?;
+        [true, false].into_iter().try_for_each(|is_set| set_mark(&self.root, "probe", is_set))
+    }
+
     pub fn generation(&self) -> u64 {
         self.read_note(GENERATION_MARK).unwrap_or(0)
     }
