@@ -145,3 +145,4 @@ def test_a_fork_that_is_amid_the_versions_of_its_frozen_rules_pauses(fleet):
         fleet.wait_for_version(fork, 3)
         upgrade(fleet, fleet.workers)
         fleet.wait_for_pause(fork, "another version of a rule set")
+        assert "another version of a rule set" in fleet.command("fork", fork, "--at", 3, check=False).stderr

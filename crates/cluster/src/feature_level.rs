@@ -6,6 +6,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use baton_catalog::{Range, Revision, Unavailable, Watch};
+use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::{
@@ -99,6 +100,10 @@ impl Membership {
                 return Ok(false);
             }
         }
-        Ok(true)
+        // One that has drained would stop before it could say so.
+        let drained = members.iter().filter(|member| member.gone && member.draining);
+        let replies =
+            join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &Request::HasLevel(FEATURE_LEVEL))))).await;
+        Ok(!replies.iter().any(|reply| matches!(reply, Ok(Reply::No))))
     }
 }

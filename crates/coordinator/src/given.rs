@@ -75,7 +75,6 @@ pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submiss
     }
     files.extend(submission.inheritance.cuts.iter().map(|(_, file)| FileName::irreplaceable(*file)));
     files.extend(submission.inheritance.batches.iter().map(|batches| FileName::irreplaceable(batches.file)));
-    files.extend(record.failed_batches());
     for copy in Vec::from_iter(submission.inputs.iter().filter_map(|input| input.copy())) {
         files.extend(baton_inputs::files_of_copy(store, &record.run, copy).await?);
     }

@@ -120,10 +120,11 @@ impl Worker {
         let submission = coordinator.submission_at(&record, base).await?;
         let mut files = BTreeSet::from([record.submission_file()]);
         // No replay makes an error's full message again. Without it a status has the summary, and says so.
-        if let Some(file) = record.error_file
-            && store.get(&record.run, file).await.is_ok()
-        {
-            files.insert(file);
+        // Only a preview needs the other.
+        for file in [record.error_file, record.failed_batches()].into_iter().flatten() {
+            if store.get(&record.run, file).await.is_ok() {
+                files.insert(file);
+            }
         }
         files.extend(given_files(store, &record, &submission).await.map_err(|missing| missing.to_string())?);
         let own = refreshes_from(store, &record, base).await;

@@ -64,6 +64,19 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// For a field that was added to a released message. The wire form has no names, so it must leave the field out.
+pub(crate) mod only_in_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { value.serialize(to) } else { to.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        if from.is_human_readable() { T::deserialize(from) } else { <()>::deserialize(from).map(|()| T::default()) }
+    }
+}
+
 #[test]
 fn a_shared_field_is_written_the_same_without_being_copied() {
     let (rows, other) = (Bytes::from(vec![7; 1000]), Bytes::from(vec![7; 1000]));

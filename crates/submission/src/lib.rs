@@ -43,6 +43,7 @@ pub use crate::{
     cache::Submissions,
     derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
+    edition::applies_frozen_rules_that_differ,
     kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::Captor,

@@ -154,6 +154,17 @@ pub struct Inheritance {
 
 impl Stored for Submission {
     type Format8 = format8::Submission;
+
+    const VERSION: u8 = 2;
+
+    /// Both have the same fields. Edition 1 reads only the first, and takes any later edition for its own.
+    fn version(&self) -> u8 {
+        if self.definition.edition < 3 { 1 } else { 2 }
+    }
+
+    fn upgrade(old: baton_protocol::stored::Older<'_>) -> Result<Self, baton_protocol::codec::Malformed> {
+        old.read()
+    }
 }
 
 impl Definition {

@@ -51,10 +51,14 @@ impl Worker {
 
         let wanted = Wanted { states: parent.graph.in_flight, carried: !parent.graph.carried.is_empty() };
         let checkpoint = self.checkpoint_at(&parent, fork.version, wanted, &fork.owner).await?;
+        parent.check_checkpoint(&parent.graph, &checkpoint.head)?;
         let mut checkpoint = checkpoint.for_tables_of(&parent.graph, &child.graph);
         for state in &mut checkpoint.head.pending {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
+        }
+        if baton_submission::applies_frozen_rules_that_differ(&child.graph, &checkpoint.head) {
+            self.require_upgrade().await?;
         }
         let (mut record, mut submission) = self.inherit(&parent, child, (&entry, quote)).await?;
         record.facts.request = digest;

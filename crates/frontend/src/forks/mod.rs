@@ -53,6 +53,13 @@ pub(crate) struct LoadedRun {
     pub graph: Arc<Graph>,
 }
 
+impl LoadedRun {
+    /// See [`Submission::check_checkpoint`].
+    fn check_checkpoint(&self, graph: &Graph, head: &baton_protocol::checkpoint::Head) -> Result<(), Refusal> {
+        self.submission.check_checkpoint(graph, head).map_err(|cause| Refusal::Invalid(cause.to_string()))
+    }
+}
+
 impl Worker {
     /// The run with this id, if it has this `uid`. With none, it is the one that is meant from now on.
     pub(crate) async fn load_run(&self, id: &str, uid: &mut Option<String>) -> Result<LoadedRun, Refusal> {

@@ -63,6 +63,7 @@ impl Worker {
             let child = self.conceive(parent, request, Descent { kinship, base, refresh: refresh.into() }).await?;
             let graph = child.graph.clone();
             let checkpoint = checkpoint(graph.clone()).await?;
+            parent.check_checkpoint(&graph, &checkpoint.head)?;
             let (mut record, mut submission) = self.inherit(parent, child, (&entry, Quote::default())).await?;
             record.facts.request = digest;
             if base > 0 {

@@ -31,6 +31,11 @@ pub trait Stored: Serialize + DeserializeOwned {
     /// Without names a value of many small structs is a third of the size, but its fields can only be added to, at the end.
     const HAS_NAMES: bool = true;
 
+    /// The version that this value is written in. A release whose own is lower refuses it.
+    fn version(&self) -> u8 {
+        Self::VERSION
+    }
+
     /// Reads a value of a lower version.
     fn upgrade(old: Older<'_>) -> Result<Self, Malformed> {
         Err(Malformed(format!("there is no upgrade from version {}", old.version)))
@@ -63,7 +68,7 @@ pub fn encode<T: Stored>(value: &T) -> Bytes {
 }
 
 fn write<T: Stored, W: io::Write>(value: &T, mut to: W) -> W {
-    to.write_all(&[MAGIC[0], MAGIC[1], T::VERSION]).expect("it is written to memory");
+    to.write_all(&[MAGIC[0], MAGIC[1], value.version()]).expect("it is written to memory");
     let body = if T::HAS_NAMES { rmp_serde::encode::write_named } else { rmp_serde::encode::write };
     body(&mut to, value).expect("our types have no form that MessagePack lacks");
     to

@@ -39,6 +39,11 @@ impl Submission {
         if let Some(table) = with_other_types(&self.columns, graph) {
             return Err(NoPlan::OtherRelease(format!("`{table}` would get other types")));
         }
+        self.check_checkpoint(graph, head)
+    }
+
+    /// Whether the versions after its checkpoint `head` mean the same in this release, to the run itself and to its forks.
+    pub fn check_checkpoint(&self, graph: &Graph, head: &Head) -> Result<(), NoPlan> {
         let is_fork_of_edition_1 = self.inheritance.head.is_some() && self.inheritance.parent.is_none();
         if is_fork_of_edition_1 && applies_frozen_rules_that_differ(graph, head) {
             return Err(NoPlan::OtherRelease("its `next` would apply another version of a rule set".into()));
@@ -48,7 +53,7 @@ impl Submission {
 }
 
 /// Edition 1 took all versions of a rule set without a `next` for equal, and so did not apply the newest.
-fn applies_frozen_rules_that_differ(graph: &Graph, head: &Head) -> bool {
+pub fn applies_frozen_rules_that_differ(graph: &Graph, head: &Head) -> bool {
     graph.nodes.iter().flat_map(|node| node.relation.rule_calls()).any(|call| {
         call.is_newest
             && graph.nodes[graph.state[call.state].next].relation == Relation::NewestState(call.state)
