@@ -31,7 +31,7 @@ is a `DOUBLE`. One that is so only for its constants, such as `1 + n * 0.01`, is
 They had four more places than the dividend, so `1 / 2.01` was 0.4975.
 
 - **A `DOUBLE`, as in DuckDB.** `round(2.01 / 2, 2)` would be 1.00, where both fc3fce1 and PostgreSQL give 1.01. Money would get worse.
-- **18 places.** Chosen. They are cut and not rounded, so a later `round` never rounds twice. The price: 20 digits are left before the
+- **18 places.** Chosen. They are rounded, as [cutting them lost cents](bugs/R2-N-sql-a-quotient-was-cut.md). The price: 20 digits are left before the
   point, and a product of two quotients would have 2. So a product that outgrows 38 digits is made in 256 bits and rounded to 24 places.
 
 Neither was timed. Arithmetic on a quotient no longer fits the kernels for 64 bits.

@@ -103,9 +103,6 @@ Fingerprints and digests had 128 bits of XXH3, which an attacker could forge. Th
 fingerprint of an input's files, on which all prepared tables rest, is in [inputs-by-content](inputs-by-content.md) and
 [pins-by-column](pins-by-column.md).
 
-**Still open.** Two `GROUP BY` keys, or two named windows, that differ only in brackets, casts or subqueries are refused
-as duplicates. That is an error at submission, and not a wrong answer.
-
 ## The test
 
 `tests/test_pairs.py` writes a workflow from named random choices, and a twin in which one choice differs: a constant,

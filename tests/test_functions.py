@@ -405,22 +405,16 @@ def test_structs_whose_fields_pair_neither_by_name_nor_by_place_are_refused(clus
 PERMUTED = "{qty: 1, price: 2.5}", "{price: 3, qty: 4.5}"
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT {0} AS v FROM t UNION ALL SELECT {1} FROM t",
-        "SELECT CASE WHEN n = 2 THEN {0} ELSE {1} END AS v FROM t",
-        "SELECT n FROM t WHERE {0} IN (SELECT {1} FROM t)",
-    ],
-)
-def test_fields_in_another_order_are_not_cut_to_each_others_types(cluster, tmp_path, query):
-    pq.write_table(pa.table(PAIRS), tmp_path / "t.parquet")
-    assert "at different places" in refusal(cluster, tmp_path, **copy_of("t.parquet", query.format(*PERMUTED)))
-
-
-@pytest.mark.xfail(strict=False, reason="a known issue: N-sql-structs-in-another-order-can-be-refused")
-def test_such_fields_get_their_common_type(cluster, tmp_path):
-    assert_all_true(cluster, tmp_path, PAIRS, ["(CASE WHEN n = 2 THEN {1} ELSE {0} END).qty = 4.5".format(*PERMUTED)])
+def test_fields_in_another_order_get_their_common_type(cluster, tmp_path):
+    conditions = [
+        "(SELECT (sum(v.qty), sum(v.price)) FROM (SELECT {0} AS v UNION ALL SELECT {1})) = (5.5, 5.5)",
+        "(CASE WHEN n = n THEN {1} ELSE {0} END).qty = 4.5",
+        "(CASE WHEN n = n THEN {0} ELSE {1} END).price = 2.5",
+        "{0} NOT IN (SELECT {1} FROM t)",
+        "{{qty: 4, price: 3.0}} NOT IN (SELECT {1} FROM t)",
+        "{{qty: 4, price: 3.0}} IN (SELECT {{price: 3, qty: 4.0}} FROM t)",
+    ]
+    assert_all_true(cluster, tmp_path, PAIRS, [condition.format(*PERMUTED) for condition in conditions])
 
 
 def test_a_half_and_a_width_are_read_as_they_are_written(cluster, tmp_path):

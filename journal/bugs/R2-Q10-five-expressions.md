@@ -1,13 +1,19 @@
-# Q10: five rare expressions differ from both PostgreSQL and DuckDB
+# Q10: five rare expressions differed from both PostgreSQL and DuckDB
 
-**State:** open. **Found by:** the round's opening check of SQL.
+**State:** fixed. **Found by:** the round's opening check of SQL.
 
 **How it showed.** `~n + 1`; the hour of a duration times 2; `INTERVAL '1.3 years'`; `split_part` with a negative count and delimiters that overlap; the last bit of `power(10, -11)`.
+Their neighbours differed too: sums of durations, `'1.35 months'`, `'1.3 weeks'`, `INTERVAL '1.5' DAY`, and `INTERVAL '1 month 1 day' * 0.99`. `~` of a `BIGINT UNSIGNED` failed.
 
-**Cause.** In turn: the precedence of `~`; days are split off after the scaling; Arrow's parser cuts months; DataFusion searches from the right; `libm`'s `pow` is not correctly rounded.
+**Cause.** In turn: the precedence of `~`; days were split off after the arithmetic; Arrow's parser cuts months; DataFusion searches from the right; `libm`'s `pow` is not correctly rounded.
 
-**Fix.** None was tried yet.
+**Fix.** `~` binds less tightly than `+`. A duration's terms are split into days before they are added or scaled. `read_interval` reads every text of an interval that has a fraction.
+A negative count becomes one from the left. `power` is `pxfm`'s, which gives the nearest float, and its vector kernel is gone.
+`INTERVAL '1.5' DAY` is refused: both peers drop the half, which its writer has hardly meant.
 
-**Test.** `test_a_rare_expression_gives_what_both_peers_give` in `tests/test_any_depth.py`, which is expected to fail.
+**Test.** `test_a_rare_expression_gives_what_both_peers_give` in `tests/test_any_depth.py`, and the last lines of `numbers.sql`, `texts.sql` and `times.sql` in `tests/peers/expressions/`.
 
-**Cost.** None.
+**Cost.** `power` goes row by row, unless its exponent is 2. That was not timed. A run of an earlier release that may have it is paused.
+
+**Left.** A duration [in a column](R2-N-sql-a-column-forgets-how-it-was-computed.md) has only its length. The peers take `sin`, `exp` and their kin from the host's C library, whose last bit
+varies between hosts. Baton's are the same everywhere, and so can differ from both in that bit.

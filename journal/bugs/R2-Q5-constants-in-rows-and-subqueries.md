@@ -1,16 +1,17 @@
 # Q5: a constant in a row or a subquery was not exact
 
-**State:** open in part. **Found by:** the round's opening check of SQL.
+**State:** fixed. **Found by:** the round's opening check of SQL, and the review of its first fix.
 
-**How it showed.** `(paid, lines) = (100 * 1.15, 1)` was false for 115.00.
+**How it showed.** `(paid, lines) = (100 * 1.15, 1)` was false for 115.00. After the first fix so were `IN (VALUES ...)`, a `UNION`, a subquery with a `FROM` or of two columns,
+`> ALL (ARRAY[...])` and a struct. `CAST(100 * 1.15 AS DECIMAL(30, 15))` was not 115.
 
 **Cause.** Only a number's direct partner was made exact.
 
-**Fix.** The same function is applied to the fields of rows and the items of lists that are written out, and to a subquery's constant. Its test also showed that a row inside a row compares as a struct in both peers, which it does here too.
+**Fix.** Rows, structs and lists meet part by part. `Items` finds the expressions that give a query's column its values, through set operations, `VALUES`, `DISTINCT` and
+`LIMIT`, and they meet like any others. A scalar subquery and a list carry the origin of their numbers. A row inside a row compares as a struct, as in both peers.
 
-**Test.** `tests/peers/expressions/depths.sql`, against PostgreSQL and DuckDB, and `tests/test_any_depth.py`.
+**Test.** `tests/peers/expressions/depths.sql`, against PostgreSQL and DuckDB, and the seeded `test_a_comparison_is_the_same_in_every_place` in `tests/test_any_depth.py`.
 
 **Cost.** A run of an earlier release that may have it is paused.
 
-**Open.** The review of this fix found that the constant is still a `DOUBLE` in `VALUES`, in a `UNION`, beside another column, and in a scalar subquery with a `FROM`.
-A query's columns would have to carry their origin. `test_a_constant_is_exact_in_any_subquery` is expected to fail.
+**Left.** A column of a table in a `FROM`, an aggregate and an `unnest` are `DOUBLE`s if they are made of such constants. That is the manual's first exception.

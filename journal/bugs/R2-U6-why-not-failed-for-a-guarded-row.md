@@ -14,5 +14,3 @@ for those of the sink's own table.
 **Test.** `tests/test_given_values.py::test_why_not_names_the_guard_that_dropped_a_row`.
 
 **Cost.** A question that fails is computed twice.
-
-**Left.** `preview` still refuses a step with an interval, by that column's name.

@@ -18,6 +18,8 @@ CAST({{[m] AS BIGINT[] ; [opened] AS VARCHAR[] ; [opened] AS TIMESTAMP(0)[] ; l 
 TIMESTAMP '1970-01-01' + (1700000000.25 + id) * INTERVAL '1 second'
 {{~n + 1 ; date_part('hour', (closed - opened) * 2) ; d + INTERVAL '1.3 years' ; split_part('a,,,b', ',,', -1 + 0 * id) ; power(10, -11 + 0 * id)}}
 {{nullif(m, r) ; f * (m / 3) ; tz - d ; (opened AT TIME ZONE 'Europe/Berlin') - d ; CAST(x AS DECIMAL(12, 0))}}
+{{coalesce ; greatest}}(opened AT TIME ZONE 'America/New_York', TIMESTAMPTZ '2024-01-01 00:00:00-05')
+{{(TIMESTAMP '2024-03-10 12:00' + id * INTERVAL '1 hour') AT TIME ZONE 'America/New_York' - DATE '2024-03-10' ; f IN (VALUES (0.7), (0.1)) ; nullif(f, 0.7) ; avg(closed - opened) OVER (ORDER BY id)}}
 
 -- Every other function. A call that a release refuses is left out.
 @of_lists = array_add ; array_any_value ; array_avg ; array_compact ; array_element ; array_empty ; array_except ; array_join ; array_max ; array_min ; array_normalize ; array_product ; array_push_front ; array_remove_all ; array_remove_n ; array_repeat ; array_replace_all ; array_replace_n ; array_scale ; array_subtract ; array_sum ; array_union ; arrays_overlap ; arrays_zip ; cosine_distance ; dot_product ; empty ; inner_product ; list_add ; list_compact ; list_dims ; list_empty ; list_except ; list_join ; list_length ; list_ndims ; list_normalize ; list_pop_back ; list_pop_front ; list_positions ; list_push_back ; list_push_front ; list_remove ; list_remove_all ; list_remove_n ; list_repeat ; list_replace ; list_replace_all ; list_replace_n ; list_scale ; list_subtract ; list_to_string ; list_union ; make_list

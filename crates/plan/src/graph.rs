@@ -238,12 +238,14 @@ pub struct SortKey {
 }
 
 /// Window functions that share their partitions and their order.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Window {
     /// `PARTITION BY`.
     pub partition_by: Vec<Expr>,
     /// Those of them that say which outer rows a row is for. See [`Join::domain`].
     pub domain: Vec<Expr>,
+    /// Whether it serves a `GROUP BY` with these keys, so that an error for one spoils no other partition.
+    pub is_of_groups: bool,
     /// `ORDER BY`. Rows that are equal in these are peers.
     pub order_by: Vec<SortKey>,
     /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.

@@ -35,6 +35,11 @@ pub fn has_places(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
 
+/// Whether it has the places of a quotient or a mean of decimals.
+pub fn is_quotient(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(_, QUOTIENT_PLACES..) | DataType::Decimal256(_, QUOTIENT_PLACES..))
+}
+
 /// The same nesting with other leaves.
 pub fn with_leaves(data_type: &DataType, leaf: impl Fn(&DataType) -> DataType) -> DataType {
     let Ok(other) = baton_types::map_leaves::<std::convert::Infallible>(data_type, &mut |own| Ok(leaf(own)));

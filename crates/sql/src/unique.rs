@@ -34,6 +34,11 @@ impl Marks {
     }
 }
 
+/// Whether it is the name of a table that nobody wrote.
+pub fn is_unwritten(name: &str) -> bool {
+    name.starts_with(UNWRITTEN)
+}
+
 /// `name` with a mark that is the same throughout the statement.
 pub fn numbered(name: &str, number: usize) -> String {
     format!("{name}{OPEN}{number}{CLOSE}")

@@ -27,7 +27,7 @@ pub use doubt::{Comparison, Doubt, Habit, QueryText, Suspicion, odd_row};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
 pub use input::{Accepted, ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};
-pub use interval_texts::{is_text_to_interval, texts_to_intervals};
+pub use interval_texts::{interval_text, is_text_to_interval, read_interval, texts_to_intervals};
 pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};

@@ -13,3 +13,13 @@ array_to_string(ARRAY[{{opened, closed ; tz ; tm}}], ',')
 (SELECT sum(v) AS v FROM (VALUES (2), (2), (2), (2), (5)) AS q(v) GROUP BY {{v ORDER BY -v ; v % 4 ORDER BY v % 4 ; ROLLUP (v) ORDER BY -v}} LIMIT 1)
 TIMESTAMP '1970-01-01' + CAST(1700000000 + id * {{0.125 ; 0.123}} AS DECIMAL(16, 3)) * INTERVAL '1 second'
 TIMESTAMP '1970-01-01' + (1700000000001 + id) * INTERVAL '1 millisecond'
+@amount = 100 * 1.15
+m {{IN ; NOT IN}} ({{VALUES (@amount) ; VALUES (@amount), (0.5), (7) ; VALUES (NULL), (@amount) ; SELECT @amount UNION SELECT 3 UNION SELECT 0.5}})
+m {{IN ; > ALL}} (SELECT {{@amount UNION ALL SELECT 0.5 ; @amount EXCEPT SELECT 0.5 ; DISTINCT @amount FROM t ; @amount FROM t ORDER BY id LIMIT 1 ; @amount AS v UNION SELECT 500.5 ORDER BY v LIMIT 1 ; max(h) * 1.15 FROM t}})
+(m, 1) IN ({{SELECT @amount, 1 ; VALUES (@amount, 1), (0.5, 2) ; SELECT @amount, 1 UNION SELECT 0.5, 2}}) -- as PostgreSQL
+m = (SELECT {{@amount ; h * 1.15 ; CASE WHEN ok THEN @amount END ; (SELECT @amount FROM t WHERE id = 0)}} FROM t AS q WHERE q.id = {{2 ; t.id}})
+m {{= ANY ; <> ALL ; > ALL ; <= ANY}} (ARRAY[@amount, 0.5])
+{{ARRAY[@amount] @> ARRAY[m] ; ARRAY[@amount] && ARRAY[m] ; m = (ARRAY[@amount])[1]}}
+{'a': m, 'b': 1} = {'b': 1, 'a': @amount} -- as DuckDB
+(SELECT count(*) FROM ({{SELECT @amount UNION SELECT 0.5 UNION ; VALUES (@amount) UNION ; VALUES (@amount), (0.5) INTERSECT ; SELECT h * 1.15 FROM t UNION}} SELECT m FROM t) AS q)
+{{CAST(@amount AS DECIMAL(30, 15)) ; (SELECT max(v) FROM (VALUES (CAST(1 AS DECIMAL(5, 2))), (@amount)) AS q(v))}} -- exactly

@@ -83,3 +83,9 @@ floor({{log(1000) ; log10(1000) ; log(2, 8) ; log(10, 1000) ; ln(exp(3)) ; cbrt(
 atan2({{k ; x}}, {{h ; x ; 1}})
 {{pi() ; factorial(5) ; factorial(abs(k)) ; factorial(0) ; factorial(k)}}
 {{greatest ; least}}(@column, {{0 ; 2.5 ; k ; NULL ; '10'}})
+{{~n + 1 ; 2 * ~n - 1 ; ~n & 3 ; ~n * 2 ; ~w}}
+power(CAST({{10 ; 1.05}} AS FLOAT8), {{id - 15 ; 30 * id ; 0.37}}) -- exactly
+CAST({{m * 1.10 ; m + 0.0000 ; m * -1.10 ; m * (1 + 0.10) ; nullif(m, r) ; nullif(m, 0.125) ; nullif(i, m) ; nullif(f, 2.25)}} AS VARCHAR)
+{{floor(i / 7) / 52 ; round(i, -2) / 1000 ; (ceil(i) + 1) / 3 ; 3 / nullif(trunc(i), 0) ; floor(w) / 2}} -- as PostgreSQL
+{{round((m + 1585.93) / 12 * 6, 2) ; floor((m + 28) / 12 * 12) ; (SELECT floor(avg(m + 1) * 3) FROM t WHERE id IN (0, 3, 5))}} -- as PostgreSQL
+CAST(f * (m / 3) AS FLOAT8)

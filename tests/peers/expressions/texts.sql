@@ -48,3 +48,4 @@ l {{= ; < ; @> ; <@ ; &&}} {{ARRAY[1, 2]::bigint[] ; ARRAY[7]::bigint[] ; l}}
 {{map_keys ; map_values}}(map(['a', 'b'], [i, k]))
 {{element_at ; map_extract}}(map(['a', 'b'], [i, k]), {{'a' ; 'z'}})
 {{map(['a', 'b'], [i, k])['b'] ; map_entries(map(['a'], [id]))[1]['value'] ; union_tag(i) ; union_extract(i, 'a')}}
+split_part({{'a:::b' ; s}}, {{'::' ; ',,'}}, {{-1 ; -2 ; -9 ; nullif(k, 0)}})

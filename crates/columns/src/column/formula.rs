@@ -37,7 +37,7 @@ impl Step {
     /// About how many additions it is worth.
     pub(super) fn effort(&self) -> usize {
         match self {
-            Self::Apply(Op::Exp | Op::Ln | Op::Power) => 60,
+            Self::Apply(Op::Exp | Op::Ln) => 60,
             Self::Apply(Op::Divide | Op::Root) | Self::Call(_) => 10,
             Self::Apply(Op::DivideInts | Op::Least | Op::Greatest | Op::Sign) => 4,
             Self::Cast(_) | Self::Blend(_) => 2,

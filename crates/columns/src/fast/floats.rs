@@ -102,20 +102,11 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
 
 fn power(bases: &Column, exponents: &Column) -> Option<Column> {
     let (x, y, rows) = (Operand::float(bases)?, Operand::float(exponents)?, bases.rows());
-    let others = simd::zip_bits(x.side(), y.side(), rows, |x, y| !simd::is_ordinary_power(x, y));
-    let ordinary = zip(Op::Power, bases, exponents)?;
-    if !others.has_true() {
-        return Some(ordinary);
-    }
-    let mut powers = ordinary.floats()?.to_vec();
-    for row in others.set_indices() {
+    let power = |row| {
         let (x, y) = (x.side().at(row), y.side().at(row));
-        if x == 0.0 && y < 0.0 {
-            return None;
-        }
-        powers[row] = simd::power(x, y);
-    }
-    Some(Column::from_floats(powers, both_valid(bases, exponents)))
+        if x == 0.0 && y < 0.0 { None } else { Some(simd::power(x, y)) }
+    };
+    Some(Column::from_floats((0..rows).map(power).collect::<Option<Vec<_>>>()?, both_valid(bases, exponents)))
 }
 
 pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<Column> {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array, new_null_array},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, StringArray, UInt32Array, new_null_array},
     buffer::NullBuffer,
     compute,
     datatypes::{DataType, Int64Type},
@@ -50,6 +50,9 @@ pub(super) fn apply(
         ("greatest", all) if data_type.is_nested() => return Ok(compare::greatest(all, data_type, rows)?.into()),
         ("regexp_match", all) => return Ok(regexes::first_match(all, rows)?.into()),
         ("regexp_replace", [_, _, replacement, ..]) => *replacement = map_texts(replacement, regexes::replacement)?,
+        ("split_part", [texts, delimiters, places]) if may_count_from_the_end(places) => {
+            *places = from_the_left(texts, delimiters, places, rows)?;
+        }
         ("to_date", [texts, _, ..]) if texts.data_type().is_string() => {
             return times::with_whole_years(arguments, rows, invoke);
         }
@@ -110,6 +113,32 @@ fn clamp(value: &mut ColumnarValue, least: i64, most: i64) {
         }
         _ => {}
     }
+}
+
+fn may_count_from_the_end(places: &ColumnarValue) -> bool {
+    !matches!(places, ColumnarValue::Scalar(ScalarValue::Int64(Some(0..))))
+}
+
+/// DataFusion would search from the right, and so find other delimiters where they overlap.
+fn from_the_left(
+    texts: &ColumnarValue,
+    delimiters: &ColumnarValue,
+    places: &ColumnarValue,
+    rows: usize,
+) -> Result<ColumnarValue, EvalError> {
+    let texts = conform(texts.to_array(rows)?, &DataType::Utf8)?;
+    let delimiters = conform(delimiters.to_array(rows)?, &DataType::Utf8)?;
+    let places = conform(places.to_array(rows)?, &DataType::Int64)?;
+    let turned = |((text, delimiter), place): ((Option<&str>, Option<&str>), Option<i64>)| match place? {
+        place @ ..0 if !delimiter?.is_empty() => {
+            let beyond = text?.split(delimiter?).count() as i64 + 1;
+            Some(if beyond + place > 0 { beyond + place } else { beyond })
+        }
+        place => Some(place),
+    };
+    let rows =
+        texts.as_string::<i32>().iter().zip(delimiters.as_string::<i32>()).zip(places.as_primitive::<Int64Type>());
+    Ok(ColumnarValue::Array(Arc::new(Int64Array::from_iter(rows.map(turned)))))
 }
 
 fn map_texts(value: &ColumnarValue, change: fn(&str) -> String) -> Result<ColumnarValue, EvalError> {

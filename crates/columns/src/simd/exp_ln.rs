@@ -38,21 +38,9 @@ pub(crate) fn log10(x: f64) -> f64 {
     Floats([x]).log(LOG10_E).0[0]
 }
 
-/// `x` to the power of `y`.
+/// The float that is nearest to `x` to the power of `y`. By way of the logarithm, `y` would multiply its error.
 pub(crate) fn power(x: f64, y: f64) -> f64 {
-    if is_ordinary_power(x, y) {
-        Floats([x]).ordinary_power(Floats([y])).0[0]
-    } else if y == 2.0 {
-        x * x
-    } else {
-        libm::pow(x, y)
-    }
-}
-
-/// The exponent multiplies the error of the logarithm, so it must be small.
-#[inline(always)]
-pub(crate) fn is_ordinary_power(x: f64, y: f64) -> bool {
-    (x > 0.0) & (x < f64::INFINITY) & (y.abs() <= 8.0) & (y != 2.0)
+    if y == 2.0 { x * x } else { pxfm::f_pow(x, y) }
 }
 
 impl<R: Register, const N: usize> Floats<R, N> {
@@ -70,15 +58,6 @@ impl<R: Register, const N: usize> Floats<R, N> {
     fn log(self, (factor, factor_low): (f64, f64)) -> Self {
         let (high, low) = Self::product(self.precise_ln(), (Self::from(factor), Self::from(factor_low)));
         self.logarithm(high + low)
-    }
-
-    /// For the rows of which [`is_ordinary_power`] is true.
-    #[inline(always)]
-    pub fn ordinary_power(self, y: Self) -> Self {
-        // In the other rows it might underflow, which takes the processor very long.
-        let base = Self::from(0.0).choose::<LESS>(self, self, 1.0);
-        let (high, low) = Self::product(base.precise_ln(), (y, Self::from(0.0)));
-        Self::exp_of_sum(high, low)
     }
 
     #[inline(always)]

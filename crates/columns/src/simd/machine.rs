@@ -3,8 +3,6 @@
 //! A kernel for each step would load and store every value at every step. Here an instruction takes at most its operand
 //! from memory, and choosing the next instruction overlaps with the eight vector instructions of this one.
 
-use std::mem::MaybeUninit;
-
 use super::{
     condense::{Condensed, Condenser},
     divide::Divisor,
@@ -52,8 +50,6 @@ pub(crate) enum Op {
     /// As in Arrow's total order, NaN is the greatest, and -0 is less than 0.
     Least,
     Greatest,
-    /// For the rows of which [`super::is_ordinary_power`] is true.
-    Power,
     /// `x` where the bit of `b` is set, and `a` elsewhere.
     Keep,
     /// The other way round.
@@ -213,16 +209,11 @@ unsafe fn run<R: Register, const N: usize>(machine: Machine, rows: std::ops::Ran
                 Op::Least => x = with!(a = a, x.choose::<EQUAL>(a, x | a, a.choose::<EQUAL>(a, x.min(a), x))),
                 Op::Greatest => x = with!(a = a, x.choose::<EQUAL>(a, x & a, x.choose::<EQUAL>(x, x.max(a), x))),
                 // With 16 registers, these would make the compiler keep the accumulator in memory for all steps.
-                Op::Exp | Op::Ln | Op::Power if R::LANES == 4 => {
-                    let mut exponents = MaybeUninit::<Floats<R, N>>::uninit();
+                Op::Exp | Op::Ln if R::LANES == 4 => {
                     x.store(parked);
-                    if op == Op::Power {
-                        exponents.write(with!(a = a, a));
-                    }
-                    apply_apart(op, parked, exponents.as_ptr().cast());
+                    apply_apart(op, parked);
                     x = Floats::load(parked);
                 }
-                Op::Power => x = x.ordinary_power(with!(a = a, a)),
                 Op::Keep => x = with!(a = a, Floats::blend(b!(read bits), x, a)),
                 Op::Replace => x = with!(a = a, Floats::blend(b!(read bits), a, x)),
                 Op::Square => x = x * x,
@@ -274,15 +265,15 @@ unsafe fn add_slowly(condenser: &mut Condenser, row: usize, terms: *mut u8, give
     )
 }
 
-/// [`Op::Exp`], [`Op::Ln`] or [`Op::Power`], four registers at a time.
+/// [`Op::Exp`] or [`Op::Ln`], four registers at a time.
 ///
 /// # Safety
 ///
-/// `x` is an accumulator, and for a power so is `exponents`.
+/// `x` is an accumulator.
 #[inline(never)]
-unsafe fn apply_apart(op: Op, x: *mut u8, exponents: *const u8) {
+unsafe fn apply_apart(op: Op, x: *mut u8) {
     #[inline(always)]
-    unsafe fn apply<R: Register, const N: usize>(op: Op, x: *mut u8, exponents: *const u8) {
+    unsafe fn apply<R: Register, const N: usize>(op: Op, x: *mut u8) {
         for part in 0..N / 4 {
             // SAFETY: the caller's promise.
             unsafe {
@@ -290,8 +281,7 @@ unsafe fn apply_apart(op: Op, x: *mut u8, exponents: *const u8) {
                 let own = Floats::<R, 4>::load(x.add(offset));
                 match op {
                     Op::Exp => own.exp(),
-                    Op::Ln => own.ln(),
-                    _ => own.ordinary_power(Floats::load(exponents.add(offset))),
+                    _ => own.ln(),
                 }
                 .store(x.add(offset))
             }
@@ -300,6 +290,6 @@ unsafe fn apply_apart(op: Op, x: *mut u8, exponents: *const u8) {
     vectorised(
         #[inline(always)]
         // SAFETY: the caller's promise.
-        move |simd| unsafe { with_floats!(simd, apply(op, x, exponents)) },
+        move |simd| unsafe { with_floats!(simd, apply(op, x)) },
     )
 }

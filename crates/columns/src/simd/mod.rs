@@ -24,7 +24,7 @@ pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub(crate) use condense::{Condensed, Condenser};
 pub(crate) use divide::Divisor;
-pub(crate) use exp_ln::{exp, is_ordinary_power, ln, log2, log10, power};
+pub(crate) use exp_ln::{exp, ln, log2, log10, power};
 pub use gather::gather;
 pub(crate) use gather::gather_bits;
 pub(crate) use lookup::{lookup, lookup_bytes, lookup_words};

@@ -120,6 +120,7 @@ fn a_shard_is_arranged_in_the_descending_order_of_a_window() {
     let window = baton_plan::Window {
         partition_by: table.columns(0..1),
         domain: vec![],
+        is_of_groups: false,
         order_by,
         tie_breakers: vec![],
         pruned: None,

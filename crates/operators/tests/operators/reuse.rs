@@ -286,7 +286,7 @@ fn a_window_over_a_large_sorted_shard() {
         let (table, batches) = (Table::of_ints::<3>([]), large_sorted_shard(random, 12_000));
         let calls = (0..4).map(|_| crate::window::any_call(random, table.column(2), Some(&DataType::Int64))).collect();
         let (partition_by, order_by) = (table.columns(0..1), table.any_order(random, 1..2));
-        let window = Window { partition_by, domain: vec![], order_by, tie_breakers: vec![2], pruned: None, calls };
+        let window = Window { partition_by, order_by, tie_breakers: vec![2], calls, ..Default::default() };
         let (chain, reuse) =
             (Chain::new(vec![Operator::Window(window)]), Reuse { is_streaming: true, ..Reuse::default() });
         Stages::new(&chain, &table.types, Scope::Once, &reuse).check(1, [&batches; 2].map(Vec::as_slice), None);
@@ -323,6 +323,7 @@ fn totals_and_best_rows_of_layers() {
             Operator::Window(Window {
                 partition_by: keys.clone(),
                 domain: vec![],
+                is_of_groups: false,
                 order_by,
                 tie_breakers: vec![],
                 pruned: None,

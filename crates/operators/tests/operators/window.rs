@@ -149,6 +149,7 @@ fn any_function_over_any_frame() {
             order_by: table.any_order(random, keys..keys + ordered),
             pruned: None,
             domain: vec![],
+            is_of_groups: false,
             tie_breakers,
             calls: vec![call.clone()],
         };
@@ -183,6 +184,7 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
             order_by: vec![SortKey { value: table.column(0), descending: false, nulls_first: false }],
             pruned: None,
             domain: vec![],
+            is_of_groups: false,
             tie_breakers: Vec::from_iter(tells.then_some(1)),
             calls: vec![call],
         };
@@ -209,6 +211,7 @@ fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
             order_by: table.any_order(random, 1..2),
             pruned: None,
             domain: vec![],
+            is_of_groups: false,
             tie_breakers: vec![2],
             calls: vec![WindowCall { function: WindowFunction::Aggregate(sum), frame, data_type: DataType::Float64 }],
         };
@@ -226,6 +229,7 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
                 order_by: table.any_order(random, 1..2),
                 pruned: None,
                 domain: vec![],
+                is_of_groups: false,
                 tie_breakers: vec![2],
                 calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
             };

@@ -60,6 +60,7 @@ impl Cutter<'_> {
             tie_breakers: window.tie_breakers.iter().map(|column| flow.position(*column)).collect(),
             pruned: window.pruned.clone(),
             domain: vec![],
+            is_of_groups: false,
             calls: called.iter().map(bind_call).collect(),
         };
         let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();

@@ -96,7 +96,7 @@ pub(super) fn aggregate(function: AggregateFunction, argument: Expr, data_type: 
 
 /// A window without calls, whose order leaves no tie that matters.
 pub(super) fn ordered(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Window {
-    Window { partition_by, order_by, tie_breakers: Vec::new(), pruned: None, domain: vec![], calls: Vec::new() }
+    Window { partition_by, order_by, ..Default::default() }
 }
 
 /// `count(*)`.

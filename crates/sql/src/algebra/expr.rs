@@ -18,6 +18,7 @@ use datafusion_functions::datetime::to_local_time;
 
 use super::{
     all_digits::checked_for,
+    durations::{as_interval, is_computed},
     fields::{ByName, renamed},
     instants::without_widening,
 };
@@ -198,7 +199,8 @@ pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
             let data_type = DataType::Timestamp(*unit, None);
             Expr { kind: ExprKind::Function(to_local_time(), vec![value]), data_type }
         }
-        (DataType::Duration(_), DataType::Interval(_)) => kernels::durations_as_intervals().apply(vec![value]),
+        (DataType::Duration(_), DataType::Interval(_)) => as_interval(value),
+        (_, DataType::Utf8) if is_computed(&value) => ready_for_cast(as_interval(value), to),
         (from, DataType::Utf8) if kernels::has_own_text(from) => kernels::to_text().apply(vec![value]),
         (from, _) => {
             match baton_types::partly_cast(from, to, false, |from, to| kernels::has_own_text(from) && to.is_string()) {

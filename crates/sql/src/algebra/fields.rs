@@ -47,6 +47,22 @@ pub fn with_names_of(from: &DataType, to: &DataType, by_name: ByName) -> DataTyp
     }
 }
 
+/// The type `from`, in which each struct that has the same names in `to` has them in that order.
+pub fn in_order_of(from: &DataType, to: &DataType) -> DataType {
+    use DataType::*;
+    let child = |from: &FieldRef, to: &FieldRef| {
+        from.as_ref().clone().with_data_type(in_order_of(from.data_type(), to.data_type()))
+    };
+    match (from, to) {
+        (List(from), List(to)) => List(child(from, to).into()),
+        (Struct(own), Struct(to)) if own.len() == to.len() => {
+            let fields: Option<Fields> = to.iter().map(|it| Some(child(own.find(it.name())?.1, it))).collect();
+            fields.map_or_else(|| from.clone(), Struct)
+        }
+        _ => from.clone(),
+    }
+}
+
 /// A name that both types have, and that would get the value or the type of another field. A row's names are hidden.
 pub fn misplaced_name(from: &DataType, to: &DataType, by_name: ByName) -> Option<String> {
     use DataType::*;

@@ -5,6 +5,7 @@
 
 pub mod all_digits;
 mod domain;
+pub mod durations;
 mod emit;
 mod exact;
 pub mod expr;

@@ -183,8 +183,7 @@ impl Rel {
             frame: WindowFrame::new(None),
             data_type: DataType::Int64,
         };
-        let window =
-            Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls: vec![call] };
+        let window = Window { partition_by, order_by, calls: vec![call], ..Default::default() };
         (Self::new(Op::Window(self, window, vec![number.clone()])), number)
     }
 }

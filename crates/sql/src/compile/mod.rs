@@ -214,7 +214,10 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, names } = self.lower(query, role, sql, &origin)?;
+        let Lowered { rel, mut values, mut names } = self.lower(query, role, sql, &origin)?;
+        if table.is_question {
+            tables::fit_for_output(&mut names, &mut values);
+        }
         if let Some(kept) = self.sections.kept_types.get(&*table.name.value) {
             tables::keep_types(&mut values, kept);
         }

@@ -17,7 +17,8 @@ use crate::{
     file::Text,
     kernels,
     sql_error::{SqlError, suggest},
-    types::type_name,
+    types::{has_places, type_name, with_leaves},
+    unique::distinct_names,
 };
 
 /// A schema in which any column may be NULL.
@@ -43,6 +44,15 @@ pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
         }
         None if names.is_empty() => Err(SqlError::new("it has no columns", "select at least one")),
         None => Ok(()),
+    }
+}
+
+/// Lets any step's columns pass [`check_output`]: an interval becomes its text, and `_version` is called `_version:1`.
+pub fn fit_for_output(names: &mut Vec<String>, values: &mut [Expr]) {
+    *names = distinct_names(&[&["_version".into()], &names[..]].concat()).split_off(1);
+    let shown = |leaf: &DataType| if let DataType::Interval(_) = leaf { DataType::Utf8 } else { leaf.clone() };
+    for value in values {
+        *value = cast(value.clone(), &with_leaves(&value.data_type, shown));
     }
 }
 
@@ -99,7 +109,9 @@ fn without_loss(value: Expr, column: &Field) -> Expr {
 fn may_cut(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
-        (Float32 | Float64 | Decimal128(_, 1..) | Decimal256(_, 1..), _) => to.is_integer(),
+        (Float32 | Float64 | Decimal128(_, 1..) | Decimal256(_, 1..), _) => {
+            to.is_integer() || to.is_decimal() && !has_places(to)
+        }
         (Timestamp(..), Date32) => true,
         (Timestamp(fine, _), Timestamp(coarse, _))
         | (Duration(fine), Duration(coarse))

@@ -5,15 +5,16 @@
 //! `typed` with its types. Whatever is not listed counts as changed. `tests/editions` holds the lists against the answers
 //! of the earlier releases.
 
+mod constants;
+mod facts;
 mod syntax;
 mod typed;
 
 use std::fmt::Display;
 
-use arrow::datatypes::DataType;
-use baton_plan::{Expr, Graph, Node, Relation};
+use baton_plan::{Expr, Graph};
 
-use self::syntax::Context;
+use self::{facts::Facts, syntax::Context};
 use crate::{
     Workflow,
     query::{with_stack_for, written_expression, written_query},
@@ -48,15 +49,10 @@ impl Edition {
             self.admit(2, "a model with options")?;
         }
         let declared = Vec::from_iter(sections.functions.iter().map(|(function, _)| &*function.name));
-        let has_such = |node: &Node| {
-            matches!(node.relation, Relation::Values(_) | Relation::Union(_))
-                && node.schema.fields().iter().any(|field| retypes_constants(field.data_type()))
-                || node.relation.exprs().iter().any(|expr| expr.any(&|part| retypes_constants(&part.data_type)))
-        };
-        let context = Context { declared: &declared, retypes_constants: graph.nodes.iter().any(has_such) };
         let computed = sections.tables.iter().filter(|table| !table.kind.is_input());
         let queries = computed.flat_map(|table| [&table.source, &table.feedback, &table.delete]);
         with_stack_for(workflow.bytes, || {
+            let context = Context { declared: &declared, facts: Facts::of_graph(graph) };
             for sql in queries.chain([&sections.until]).flatten() {
                 syntax::admit(self, context, written_query(&sql.value).as_ref())?;
             }
@@ -74,13 +70,9 @@ impl Edition {
         }
         let declared = Vec::from_iter(parser.0.functions().map(|function| &*function.name));
         with_stack_for(parser.bytes_of(text), || {
-            let retypes_constants = condition.any(&|part| retypes_constants(&part.data_type));
-            syntax::admit(self, Context { declared: &declared, retypes_constants }, written_expression(text).as_ref())?;
+            let facts = Facts::of_expr(condition);
+            syntax::admit(self, Context { declared: &declared, facts }, written_expression(text).as_ref())?;
             typed::admit_expr(self, condition)
         })
     }
-}
-
-fn retypes_constants(data_type: &DataType) -> bool {
-    data_type.is_decimal() || *data_type == DataType::Float32
 }

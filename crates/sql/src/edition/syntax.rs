@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config};
 use datafusion_sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator, Value, Visit, Visitor};
 
-use super::{Changed, EDITION, Edition};
-use crate::query::{bare, folded, folded_path};
+use super::{Changed, EDITION, Edition, constants, facts::Facts};
+use crate::query::{bare, folded, folded_path, written_interval};
 
 /// By edition.
 const FUNCTIONS: [&str; EDITION as usize] = [
@@ -49,12 +50,13 @@ const MOST_PLAIN_NUMBER_BYTES: usize = 15;
 pub struct Context<'a> {
     /// The workflow's own functions.
     pub declared: &'a [&'a str],
-    /// Whether any value is a decimal or a `FLOAT`, beside which a constant gets another type.
-    pub retypes_constants: bool,
+    pub facts: Facts,
 }
 
 pub fn admit(edition: Edition, context: Context, syntax: Option<&impl Visit>) -> Result<(), Changed> {
     let Some(syntax) = syntax else { return edition.admit(EDITION, "SQL that this release cannot parse") };
+    let may_meet = context.facts.widens_float && context.facts.widens_quotient;
+    edition.admit(if may_meet { 3 } else { 0 }, "a FLOAT beside a decimal of 18 places")?;
     syntax.visit(&mut Walk { edition, context, around: vec![] }).break_value().map_or(Ok(()), Err)
 }
 
@@ -99,7 +101,9 @@ impl Form {
             UnaryOp { .. } => Self::Other(None),
             IsNull(_) | IsNotNull(_) | IsTrue(_) | IsNotTrue(_) | IsFalse(_) | IsNotFalse(_) => Self::Test,
             IsUnknown(_) | IsNotUnknown(_) | IsDistinctFrom(..) | IsNotDistinctFrom(..) => Self::Test,
-            InList { .. } | InSubquery { .. } | Between { .. } | Like { .. } | ILike { .. } => Self::Test,
+            InList { .. } | InSubquery { .. } | Between { .. } | Like { .. } | ILike { .. } | SimilarTo { .. } => {
+                Self::Test
+            }
             Function(call) if matches!(&*folded_path(&call.name), "lpad" | "rpad") => Self::Padding,
             _ => Self::Enclosed,
         }
@@ -127,25 +131,40 @@ impl Walk<'_> {
         edition.admit(form.since_inside(outer), "two kinds of operator without parentheses")?;
         let is_folded = leaves_no_trace(expr, outer) && !has_name(expr, |_| true);
         edition.admit(is_folded.into(), "a constant that becomes a text, or a part of one")?;
+        constants::admit_expr(edition, self.context.facts, expr, matches!(outer, Form::Comparison | Form::Test))?;
         match expr {
+            UnaryOp { op: UnaryOperator::BitwiseNot, expr }
+                if matches!(**expr, BinaryOp { op: Plus | Minus | Xor, .. }) =>
+            {
+                edition.admit(3, "`~` before a sum")
+            }
+            Interval(interval) => admit_interval(edition, &written_interval(interval).unwrap_or_default()),
+            Cast { data_type: ast::DataType::Interval { .. }, expr, .. }
+                if !expr.to_string().starts_with('\'') || has_name(expr, |_| true) =>
+            {
+                edition.admit(3, "a cast to INTERVAL")
+            }
+            SimilarTo { pattern, escape_char: None, .. } if has_no_named_class(pattern) => Ok(()),
+            SimilarTo { .. } => edition.admit(1, "SIMILAR TO"),
             _ if !matches!(form, Form::Enclosed | Form::Padding | Form::Other(_)) => Ok(()),
             Tuple(fields) if fields.iter().any(|it| matches!(bare(it), Tuple(_))) => edition.admit(2, "a row in a row"),
-            Tuple(_) | Array(_) | Struct { .. } if self.context.retypes_constants => {
+            Tuple(_) | Array(_) | Struct { .. } if self.context.facts.retypes_constants => {
                 edition.admit(2, "a row or a list beside decimals")
             }
             Function(call)
-                if self.context.retypes_constants
+                if self.context.facts.retypes_constants
                     && matches!(&*folded_path(&call.name), "row" | "struct" | "make_array") =>
             {
                 edition.admit(2, "a row or a list beside decimals")
             }
             Subquery(query)
-                if query.body.as_select().is_some_and(|it| it.from.is_empty()) && self.context.retypes_constants =>
+                if query.body.as_select().is_some_and(|it| it.from.is_empty())
+                    && self.context.facts.retypes_constants =>
             {
                 edition.admit(2, "a subquery without a FROM beside decimals")
             }
             Identifier(_) | CompoundIdentifier(_) | CompoundFieldAccess { .. } | Nested(_) | Case { .. } => Ok(()),
-            Exists { .. } | Subquery(_) | GroupingSets(_) | Cube(_) | Rollup(_) | Array(_) | Interval(_) => Ok(()),
+            Exists { .. } | Subquery(_) | GroupingSets(_) | Cube(_) | Rollup(_) | Array(_) => Ok(()),
             Extract { .. } | Ceil { .. } | Floor { .. } | Position { .. } | Substring { .. } | Trim { .. } => Ok(()),
             Overlay { .. } | Tuple(_) | Dictionary(_) => Ok(()),
             BinaryOp { op, .. } => {
@@ -161,7 +180,6 @@ impl Walk<'_> {
             UnaryOp { op: UnaryOperator::BitwiseNot, .. } => edition.admit(1, "`~`"),
             Struct { .. } | Named { .. } | Map(_) => edition.admit(1, "a struct or a map"),
             AnyOp { .. } | AllOp { .. } => edition.admit(1, "ANY or ALL"),
-            SimilarTo { .. } => edition.admit(1, "SIMILAR TO"),
             AtTimeZone { .. } => edition.admit(1, "AT TIME ZONE"),
             Value(constant) => self.admit_constant(&constant.value, outer),
             TypedString(typed) => {
@@ -188,7 +206,10 @@ impl Walk<'_> {
         match (name, constant(1), constant(2)) {
             ("to_char", Some(Value::SingleQuotedString(format)), _) => format.contains('%'),
             ("regexp_replace", _, Some(Value::SingleQuotedString(to))) => !to.contains(['$', '\\']),
-            ("ifnull" | "nvl", Some(Value::Number(..)), _) => !self.context.retypes_constants,
+            ("regexp_match", Some(Value::SingleQuotedString(pattern)), _) => {
+                list.args.len() == 2 && matches_all_groups(pattern)
+            }
+            ("ifnull" | "nvl", Some(Value::Number(..)), _) => !self.context.facts.retypes_constants,
             ("pow" | "power", Some(Value::Number(exponent, _)), _) => exponent == "2",
             _ => false,
         }
@@ -209,10 +230,11 @@ impl Walk<'_> {
                 edition.admit((!is_plain).into(), "a constant with a fraction or many digits")
             }
             Value::SingleQuotedString(text) => {
+                admit_interval(edition, text)?;
                 let is_only_text =
                     [CONCATENATION, Form::Padding].contains(outer) || text.trim().parse::<f64>().is_err();
                 let is_compared = matches!(outer, Form::Comparison | Form::Test)
-                    && (text.parse::<i64>().is_ok() || !self.context.retypes_constants);
+                    && (text.parse::<i64>().is_ok() || !self.context.facts.retypes_constants);
                 edition.admit((!is_only_text && !is_compared).into(), "a text that may stand for a number")?;
                 let is_zoned = text.trim_start().starts_with(char::is_numeric) && baton_types::names_a_zone(text);
                 edition.admit(is_zoned.into(), "a text that may name a time zone")
@@ -251,6 +273,31 @@ impl Walk<'_> {
     }
 }
 
+/// Whether it is a constant without a class such as `\d` or `[:alpha:]`.
+fn has_no_named_class(pattern: &Expr) -> bool {
+    let Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(pattern), .. }) = pattern else {
+        return false;
+    };
+    !pattern.contains("[:") && !pattern.split('\\').skip(1).any(|rest| rest.starts_with(char::is_alphabetic))
+}
+
+fn matches_all_groups(pattern: &str) -> bool {
+    regex_syntax::parse(pattern).is_ok_and(|regex| {
+        regex.properties().static_explicit_captures_len() == Some(regex.properties().explicit_captures_len())
+    })
+}
+
+pub fn is_listed(function: &str) -> bool {
+    FUNCTIONS.iter().any(|names| names.split_whitespace().any(|it| it == function))
+}
+
+/// Earlier editions left the text to Arrow.
+fn admit_interval(edition: Edition, text: &str) -> Result<(), Changed> {
+    let was = || parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second)).ok();
+    let differs = text.contains('.') && baton_types::read_interval(text) != was();
+    edition.admit(if differs { 3 } else { 0 }, "an interval with a part of a week, a month or a year")
+}
+
 const CONCATENATION: Form = Form::Other(Some(BinaryOperator::StringConcat));
 
 /// Whether the graph has only its result, if it is made of constants.
@@ -267,7 +314,7 @@ fn leaves_no_trace(expr: &Expr, outer: &Form) -> bool {
     }
 }
 
-fn has_name(expr: &Expr, is_it: impl Fn(&str) -> bool) -> bool {
+pub fn has_name(expr: &Expr, is_it: impl Fn(&str) -> bool) -> bool {
     let look = |part: &Expr| match part {
         Expr::Identifier(name) if is_it(&folded(name)) => ControlFlow::Break(()),
         Expr::CompoundIdentifier(_) if is_it(&part.to_string()) => ControlFlow::Break(()),
@@ -281,7 +328,9 @@ impl Visitor for Walk<'_> {
 
     fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Changed> {
         self.around.push(Form::Enclosed);
-        self.admit_order(query).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        let admitted =
+            self.admit_order(query).and(constants::admit_query(self.edition, self.context.facts, &query.body));
+        admitted.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<Changed> {
@@ -290,7 +339,7 @@ impl Visitor for Walk<'_> {
             matches!(item, UnnamedExpr(expr) | ExprWithAlias { expr, .. }
                 if matches!(bare(expr), Expr::BinaryOp { .. }) && !has_name(expr, |_| true) && expr.to_string().contains('.'))
         };
-        let has_one = self.context.retypes_constants && select.projection.iter().any(is_computed_fraction);
+        let has_one = self.context.facts.retypes_constants && select.projection.iter().any(is_computed_fraction);
         let admitted = self.edition.admit(if has_one { 2 } else { 0 }, "a computed constant beside decimals");
         admitted.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }

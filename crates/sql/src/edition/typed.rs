@@ -8,10 +8,11 @@ use baton_plan::{AggregateCall, Expr, ExprKind, Relation, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::{Changed, EDITION, Edition};
+use super::{Changed, EDITION, Edition, facts::has_local_zone};
 use crate::{
     algebra::expr::constant_of,
-    kernels::Kernel,
+    kernels::{Kernel, SCALINGS},
+    query::is_rounding,
     types::{has_places, type_name},
 };
 
@@ -47,11 +48,15 @@ pub fn admit_operator(edition: Edition, relation: &Relation) -> Result<(), Chang
 fn admit_aggregate(edition: Edition, call: &AggregateCall) -> Result<(), Changed> {
     let name = call.function.name();
     let keeps_type = matches!(name, "count" | "sum" | "min" | "max");
-    let since = u32::from(!keeps_type && !is_plain(&call.data_type));
+    let is_rounded = name == "avg" && !call.data_type.is_floating();
+    let since = if is_rounded { 3 } else { u32::from(!keeps_type && !is_plain(&call.data_type)) };
     edition.admit(since, format_args!("`{name}` that gives a {}", type_name(&call.data_type)))
 }
 
 pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
+    if let Some(construct) = changed_in_edition_3(expr) {
+        edition.admit(3, construct)?;
+    }
     let (mut operands, result) = (expr.children(), &expr.data_type);
     let (since, operation) = match &expr.kind {
         ExprKind::Column(_) | ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_) => return Ok(()),
@@ -66,7 +71,7 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
         ExprKind::InList(value, _) => ((value.data_type == Float32).into(), "IN".into()),
         ExprKind::Binary(operator, left, right) => {
             // A comparison has always gone by a constant's own value.
-            if operator.supports_propagation() && !operator.is_numerical_operators() && left.data_type != Float32 {
+            if is_comparison(*operator) && left.data_type != Float32 {
                 operands.retain(|operand| constant_of(operand).is_none());
             }
             (since_binary(*operator, &left.data_type, &right.data_type, result), format!("`{operator}`"))
@@ -95,6 +100,65 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
     let types = Vec::from_iter(expr.children().into_iter().take(2).map(|it| type_name(&it.data_type)));
     edition.admit(since, format_args!("{operation} of a {}", types.join(" and a ")))?;
     operands.into_iter().try_for_each(|operand| admit_expr(edition, operand))
+}
+
+fn changed_in_edition_3(expr: &Expr) -> Option<&'static str> {
+    let calls = |value: &Expr, is_it: fn(&str) -> bool| {
+        value.any(&|part| matches!(&part.kind, ExprKind::Function(it, _) if is_it(it.name()) && !part.data_type.is_floating()))
+    };
+    let has_operand = |is_it: &dyn Fn(&ExprKind) -> bool| expr.children().iter().any(|it| is_it(&it.kind));
+    match (&expr.kind, &expr.data_type) {
+        (ExprKind::Binary(Operator::Divide, left, _), _) if has_places(&left.data_type) => {
+            Some("a quotient of decimals")
+        }
+        (ExprKind::Binary(Operator::Divide, ..), Float64) => {
+            has_operand(&|it| matches!(it, ExprKind::Cast(it) if it.data_type.is_integer() && calls(it, is_rounding)))
+                .then_some("a quotient of a rounded integer")
+        }
+        (ExprKind::Binary(Operator::Minus, left, _), Duration(_)) if has_local_zone(&left.data_type) => {
+            has_operand(&|it| {
+                matches!(it, ExprKind::Literal(_)) || matches!(it, ExprKind::Cast(it) if it.data_type == Date32)
+            })
+            .then_some("the difference of a date and a timestamp with a zone")
+        }
+        (ExprKind::Binary(_, left, right), Interval(_)) => [left, right]
+            .iter()
+            .all(|it| calls(it, |name| name == "to_interval"))
+            .then_some("the parts of a sum of durations"),
+        (ExprKind::Cast(value), to) if matches!(&value.kind, ExprKind::Function(it, _) if it.name() == "nullif") => {
+            let is_narrowed = match (&value.data_type, to) {
+                (Decimal128(_, more), Decimal128(_, fewer)) => fewer < more,
+                (from, to) => matches!((from, to), (Timestamp(..), Date32)),
+            };
+            is_narrowed.then_some("`nullif` of two types")
+        }
+        (ExprKind::Function(function, arguments), result) => {
+            let constants = Vec::from_iter(arguments.iter().map(constant_of));
+            match (function.name(), &constants[..]) {
+                ("power", [_, exponent]) => (*exponent != Some(&2.0.into())).then_some("`power`"),
+                ("split_part", [_, _, Some(ScalarValue::Int64(Some(0..)))]) => None,
+                ("split_part", [_, Some(ScalarValue::Utf8(Some(delimiter))), _]) if !can_overlap(delimiter) => None,
+                ("split_part", _) => Some("`split_part` that may count from the end"),
+                (name, _) if name.starts_with("uncut") && name.contains(", 0)") => {
+                    Some("a fraction for a whole decimal")
+                }
+                (_, [Some(ScalarValue::IntervalMonthDayNano(Some(it))), _]) if it.months == 0 || it.days == 0 => None,
+                (name, _) => {
+                    (SCALINGS.contains(&name) && matches!(result, Interval(_))).then_some("a multiple of an interval")
+                }
+            }
+        }
+        _ => None,
+    }
+}
+
+fn can_overlap(delimiter: &str) -> bool {
+    let bytes = delimiter.as_bytes();
+    (1..bytes.len()).any(|at| bytes.starts_with(&bytes[at..]))
+}
+
+pub fn is_comparison(operator: Operator) -> bool {
+    operator.supports_propagation() && !operator.is_numerical_operators()
 }
 
 fn since_kernel(name: &str, arguments: &[Expr]) -> u32 {
@@ -144,7 +208,7 @@ fn since_cast(from: &DataType, to: &DataType) -> u32 {
 }
 
 /// A `BIGINT` that meets a decimal gets 20 digits before the point.
-fn was_integer(constant: &ScalarValue) -> bool {
+pub fn was_integer(constant: &ScalarValue) -> bool {
     matches!(*constant, ScalarValue::Decimal128(Some(units), digits, places @ 0..)
         if digits == 20 + places as u8 && units % 10i128.pow(places as u32) == 0)
 }

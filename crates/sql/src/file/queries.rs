@@ -20,7 +20,7 @@ impl Sections {
         for (query, number) in queries.iter().zip(1..) {
             // No file can give a table this name.
             let (name, source) = (text(&format!("query {number}")), Some(text(query)));
-            self.define(Definition::new(&name, Kind::Step, source));
+            self.define(Definition { is_question: true, ..Definition::new(&name, Kind::Step, source) });
             self.sinks.push(SinkSection { name: name.clone(), from: name, order_by: Vec::new(), destination: None });
         }
     }

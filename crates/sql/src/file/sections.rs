@@ -60,11 +60,13 @@ pub struct Definition {
     pub feedback: Option<Text>,
     pub delete: Option<Text>,
     pub key: Vec<Text>,
+    /// Whether it is asked of a run, as for a preview, and is no table of the file.
+    pub is_question: bool,
 }
 
 impl Definition {
     pub(super) fn new(name: &Text, kind: Kind, source: Option<Text>) -> Self {
-        Self { name: name.clone(), kind, source, feedback: None, delete: None, key: vec![] }
+        Self { name: name.clone(), kind, source, feedback: None, delete: None, key: vec![], is_question: false }
     }
 }
 

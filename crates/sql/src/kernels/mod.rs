@@ -28,7 +28,9 @@ pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
 pub use spellings::spelt_like;
 pub use texts::{has_own_text, to_text, to_text_inside};
-pub use times::{durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals};
+pub use times::{
+    INTERVAL, SCALINGS, durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
+};
 
 use crate::{algebra::expr::constant_of, types::type_name};
 

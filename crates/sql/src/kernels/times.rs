@@ -15,7 +15,9 @@ use datafusion_common::Result;
 
 use super::Kernel;
 
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+/// The names of [`scale_spans`].
+pub const SCALINGS: [&str; 2] = ["multiply_interval", "divide_interval"];
 
 /// Rounds timestamps to whole `unit`s. An infinity stays as it is.
 pub fn round_timestamps(unit: TimeUnit) -> Kernel {
@@ -58,7 +60,7 @@ pub fn seconds_of_intervals() -> Kernel {
 /// Multiplies or divides intervals or durations by `DOUBLE`s. A part of a month becomes days, and one of a day a time.
 pub fn scale_spans(divides: bool) -> Kernel {
     let scale = move |count: f64, factor: f64| if divides { count / factor } else { count * factor };
-    Kernel::new(if divides { "divide_interval" } else { "multiply_interval" }, None, move |arguments| {
+    Kernel::new(SCALINGS[usize::from(divides)], None, move |arguments| {
         let (spans, factors) = (&arguments[0], arguments[1].as_primitive::<Float64Type>());
         if let DataType::Duration(_) = spans.data_type() {
             let of_ticks = |ticks: i64, factor| whole(scale(ticks as f64, factor).round());
@@ -68,11 +70,14 @@ pub fn scale_spans(divides: bool) -> Kernel {
             let (months, days) = (scale(it.months.into(), factor), scale(it.days.into(), factor));
             let more_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
             let microseconds = ((days.fract() + more_days.fract()) * SECONDS_IN_DAY as f64 * 1e6).round();
+            let day = SECONDS_IN_DAY as f64 * 1e6;
+            let (days, microseconds) =
+                (days.trunc() + more_days.trunc() + (microseconds / day).trunc(), microseconds % day);
             // Beyond 104 days a `DOUBLE` does not hold each nanosecond, so whole microseconds stay whole.
             let tick = if it.nanoseconds % 1000 == 0 { 1000 } else { 1 };
             let ticks = scale((it.nanoseconds / tick) as f64, factor).round() + microseconds * (1000 / tick) as f64;
             let rest = whole::<i64>(ticks)?.mul_checked(tick)?;
-            Ok(IntervalMonthDayNano::new(whole(months)?, whole(days.trunc() + more_days.trunc())?, rest))
+            Ok(IntervalMonthDayNano::new(whole(months)?, whole(days)?, rest))
         })?;
         Ok(cast(&scaled, spans.data_type())?)
     })

@@ -69,13 +69,8 @@ fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr;
     });
     let call = |function, frame| WindowCall { function, frame, data_type: DataType::Int64 };
     let calls = vec![call(count.clone(), WindowFrame::new(Some(false))), call(count, WindowFrame::new(None))];
-    // An error in a window's key would spoil every group. Such rows get partitions of their own, apart from the NULLs.
-    let without_errors = |key: &Expr| match key.can_fail() {
-        true => vec![attempt(key.clone()), attempt(is_null(key.clone()))],
-        false => vec![key.clone()],
-    };
-    let (partition_by, order_by) = (keys.iter().flat_map(without_errors).collect(), vec![ascending(value.clone())]);
-    let window = Window { partition_by, order_by, tie_breakers: vec![], pruned: None, domain: vec![], calls };
+    let (partition_by, order_by) = (keys.to_vec(), vec![ascending(value.clone())]);
+    let window = Window { partition_by, is_of_groups: true, order_by, calls, ..Default::default() };
     if let Op::Window(_, known, columns) = &rel.op
         && *known == window
     {

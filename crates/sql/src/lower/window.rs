@@ -51,8 +51,7 @@ impl Lowering<'_> {
             values.push((name, value));
             let known = windows.iter().position(|(it, _)| it.partition_by == partition_by && it.order_by == order_by);
             let position = known.unwrap_or_else(|| {
-                let (tie_breakers, domain, calls) = Default::default();
-                windows.push((Window { partition_by, order_by, tie_breakers, pruned: None, domain, calls }, vec![]));
+                windows.push((Window { partition_by, order_by, ..Default::default() }, vec![]));
                 windows.len() - 1
             });
             for (call, column) in calls {

@@ -12,6 +12,7 @@ use datafusion_common::{
 use datafusion_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, LogicalTableSource, ScalarUDF, TableSource, WindowUDF,
     expr_rewriter::NamePreserver,
+    lit,
     planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner},
     utils::merge_schema,
 };
@@ -27,6 +28,7 @@ use datafusion_sql::{
 use super::{
     Query, RuleSetFunction, clocks,
     functions::REGISTRY,
+    long_numbers::unpadded,
     names::resolve,
     predict::bind_models,
     relations::Relations,
@@ -84,6 +86,9 @@ impl Binder {
 /// Restates the comparisons that coercion would get wrong, or refuse.
 fn prepare(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     expr.transform_up(|part| {
+        if let Some(number) = unpadded(&part) {
+            return Ok(Transformed::yes(lit(number)));
+        }
         let part = shield_constants(part, schema);
         let part = part.transform_data(|part| Ok(times_of_day::in_one_unit(part, schema)))?;
         part.transform_data(|part| clocks::split(part, schema))

@@ -218,6 +218,17 @@ impl Visitor for Checker {
             Trim { trim_where: _, trim_what: _, expr: _, trim_characters: Some(characters) } => {
                 refuse([(characters.len() > 1, "a third argument of `trim`")], || expr.span())
             }
+            // PostgreSQL and DuckDB cut the fraction off, which its writer has hardly meant.
+            Interval(ast::Interval { value, leading_field: Some(unit), .. })
+                if !unit.to_string().contains("SECOND")
+                    && let Ok(amount) = value.to_string().replace('\'', "").trim().parse::<f64>()
+                    && amount.fract() != 0.0 =>
+            {
+                let hint = "put the unit between the quotes, as in INTERVAL '1.5 hours'";
+                ControlFlow::Break(
+                    SqlError::new(format!("the number before {unit} must be whole"), hint).at(expr.span()),
+                )
+            }
             // The planner would take the number for a constant.
             Rollup(sets) | Cube(sets) | GroupingSets(sets) => {
                 let is_number =

@@ -1,7 +1,8 @@
 //! Keeps the digits of a number that has more of them than a `DOUBLE` holds. DataFusion reads it as one all the same.
 //!
 //! A whole number becomes a decimal, as it does in a CSV file, unless it meets a float. A fraction stays a `DOUBLE`, like
-//! every other, but carries its digits along for where it is cast to a decimal.
+//! every other, but carries its digits along for where it is cast to a decimal. So does one that ends in zeros, as
+//! `1.10` does, until its type is chosen.
 
 use std::ops::ControlFlow;
 
@@ -111,7 +112,7 @@ pub fn beside_floats(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
 
 #[derive(Default)]
 struct Numbers {
-    /// The offsets of frames, by their addresses. They must stay bare, and [are exact](super::frames) already.
+    /// The offsets of frames and the amounts of intervals, by their addresses. They must stay bare, and are exact already.
     offsets: Vec<*const ast::Expr>,
 }
 
@@ -142,12 +143,17 @@ impl VisitorMut for Numbers {
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         if let ast::Expr::Function(ast::Function { over: Some(ast::WindowType::WindowSpec(window)), .. }) = expr {
             self.note_offsets(window);
+        } else if let ast::Expr::Interval(interval) = expr {
+            _ = ast::visit_expressions(&interval.value, |part| {
+                self.offsets.push(part);
+                ControlFlow::<()>::Continue(())
+            });
         }
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        if let Some(digits) = digits(expr).filter(|digits| is_long(digits))
+        if let Some(digits) = digits(expr).filter(|digits| is_long(digits) || is_padded(digits))
             && !self.offsets.contains(&std::ptr::from_ref(expr))
         {
             if let Some(data_type) = decimal_for(&digits) {
@@ -181,6 +187,16 @@ fn is_long(digits: &str) -> bool {
         _ => number.to_string().trim_start_matches('0').split_once('.') == Some((whole, fraction)),
     };
     whole.len() + fraction.len() > f64::DIGITS as usize && !digits.parse().is_ok_and(is_kept)
+}
+
+/// Whether a fraction has more places than its `DOUBLE` shows.
+pub fn is_padded(digits: &str) -> bool {
+    digits.split_once('.').is_some_and(|(_, fraction)| fraction.len() > 1 && fraction.ends_with('0'))
+}
+
+/// The `DOUBLE` of a fraction that carries its digits only for their last zeros.
+pub fn unpadded(value: &Expr) -> Option<f64> {
+    carried(value).filter(|digits| is_padded(digits) && !is_long(digits))?.parse().ok()
 }
 
 /// For a whole number. Where a column of them meets a float, it must have room for 15 places too.

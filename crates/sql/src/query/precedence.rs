@@ -3,6 +3,7 @@
 use std::any::TypeId;
 
 use datafusion_sql::sqlparser::{
+    ast::{Expr, UnaryOperator},
     dialect::{Dialect, GenericDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -36,6 +37,14 @@ impl Dialect for StandardPrecedence {
             Eq | DoubleEq | Neq | Lt | LtEq | Gt | GtEq | Spaceship => self.prec_value(Precedence::Like) - 1,
             _ => return None,
         }))
+    }
+
+    /// `~n + 1` is `~(n + 1)`.
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        parser.consume_token(&Token::Tilde).then(|| {
+            let bits = parser.parse_subexpr(self.prec_value(Precedence::PgOther))?;
+            Ok(Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits.into() })
+        })
     }
 
     fn dialect(&self) -> TypeId {

@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config};
+use arrow::datatypes::IntervalMonthDayNano;
+use baton_types::{interval_text, read_interval};
 use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
 
 use super::{
@@ -95,6 +96,12 @@ impl VisitorMut for Rewriter {
             {
                 *interval = constant;
             }
+            ast::Expr::Interval(interval)
+                if let Some(text) = written_interval(interval).filter(|text| text.contains('.'))
+                    && let Some(parts) = read_interval(&text) =>
+            {
+                *interval = with_parts(interval, parts);
+            }
             // In brackets DataFusion does not see the columns of an outer query.
             ast::Expr::Array(list) => {
                 *expr = call(Ident::new("make_array"), list.elem.drain(..).map(argument).collect())
@@ -143,14 +150,19 @@ impl VisitorMut for Rewriter {
 
 /// As a constant, by which a series knows that its step is whole days.
 fn negated(interval: &ast::Interval) -> Option<ast::Interval> {
+    Some(with_parts(interval, read_interval(&written_interval(interval)?)?.checked_neg()?))
+}
+
+/// Its text, with the unit that follows the quotes.
+pub fn written_interval(interval: &ast::Interval) -> Option<String> {
     let ast::Expr::Value(written) = &*interval.value else { return None };
     let amount = written.value.clone().into_string().unwrap_or_else(|| written.value.to_string());
-    let text = interval.leading_field.iter().fold(amount, |amount, unit| format!("{amount} {unit}"));
-    let parts = parse_interval_month_day_nano_config(&text, IntervalParseConfig::new(IntervalUnit::Second)).ok()?;
-    let parts = parts.checked_neg()?;
-    let text = format!("{} months {} days {} nanoseconds", parts.months, parts.days, parts.nanoseconds);
-    let value = ast::Expr::value(ast::Value::SingleQuotedString(text)).into();
-    Some(ast::Interval { value, leading_field: None, ..interval.clone() })
+    Some(interval.leading_field.iter().fold(amount, |amount, unit| format!("{amount} {unit}")))
+}
+
+fn with_parts(interval: &ast::Interval, parts: IntervalMonthDayNano) -> ast::Interval {
+    let value = ast::Expr::value(ast::Value::SingleQuotedString(interval_text(parts))).into();
+    ast::Interval { value, leading_field: None, ..interval.clone() }
 }
 
 fn opposite(comparison: &ast::BinaryOperator) -> Option<ast::BinaryOperator> {

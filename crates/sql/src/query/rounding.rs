@@ -18,6 +18,10 @@ use datafusion_expr::{
 
 pub const ROUNDINGS: [&str; 3] = ["floor", "ceil", "trunc"];
 
+pub fn is_rounding(function: &str) -> bool {
+    function == "round" || ROUNDINGS.contains(&function)
+}
+
 /// Wraps one of DataFusion's functions, so that an integer keeps its type, as it does in `round`.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Rounding(Arc<ScalarUDF>, Signature);

@@ -125,7 +125,9 @@ pub fn in_expression(expr: Expr) -> Result<Transformed<Expr>> {
             Expr::Between(_) | Expr::InList(_) | Expr::Case(_) | Expr::ScalarFunction(_) => {
                 expr.map_children(keep_zone)
             }
-            Expr::BinaryExpr(ref test) if is_comparison(test.op) => expr.map_children(keep_zone),
+            Expr::BinaryExpr(ref test) if is_comparison(test.op) || test.op == Operator::Minus => {
+                expr.map_children(keep_zone)
+            }
             Expr::InSubquery(InSubquery { ref mut subquery, .. })
             | Expr::SetComparison(SetComparison { ref mut subquery, .. }) => {
                 let items = keep_zones_of_subquery(subquery)?;

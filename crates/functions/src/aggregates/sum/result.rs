@@ -55,7 +55,7 @@ pub(super) fn plain_results(
     }
 }
 
-/// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`, and rounds toward zero.
+/// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`, and rounds halves away from zero.
 pub(super) fn whole_results(
     call: &Signature,
     sums: &[WideSum],
@@ -76,7 +76,10 @@ pub(super) fn whole_results(
     if factor != i256::ONE {
         sums = sums.iter().map(|sum| sum.checked_mul(factor)).collect::<Option<_>>().ok_or_else(overflow)?;
     }
-    sums.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= i256::from(count.max(1)));
+    for (sum, &count) in sums.iter_mut().zip(counts.into_iter().flatten()) {
+        let count = i256::from(count.max(1));
+        *sum = *sum / count + *sum % count * i256::from(2) / count;
+    }
     let exact = Decimal256Array::new(sums.into(), nulls).with_data_type(DataType::Decimal256(76, result_scale));
     exact
         .validate_decimal_precision(<Decimal256Type as arrow::datatypes::DecimalType>::MAX_PRECISION)

@@ -43,11 +43,14 @@ impl Builder<'_> {
     }
 
     /// A window function is an error in a whole partition if a row of it has failed, or has an error for its order or
-    /// for the function's argument. An error for the partition itself spoils them all.
+    /// for the function's argument. An error for the partition itself spoils them all, unless they are groups.
     pub(super) fn tracked_window(&mut self, input: Rows, window: &Window) -> Rows {
         let partition_by: Vec<Expr> = window.partition_by.iter().map(|key| input.bind(key)).collect();
         let (order_by, order_error) = self.tracked_order(&input, &window.order_by);
-        let mut partitions = Groups::by(partition_by.iter().map(attempt).collect());
+        let (of_groups, of_partitions) =
+            partition_by.split_at(if window.is_of_groups { partition_by.len() } else { 0 });
+        let are_sound = of_groups.iter().filter_map(|key| Some(is_null(&self.error_of(key)?)));
+        let mut partitions = Groups::by(partition_by.iter().map(attempt).chain(are_sound).collect());
         let common = partitions.least(first_error([input.failure.clone(), order_error]));
         let (mut calls, mut errors) = (Vec::new(), Vec::new());
         for (call, field) in window.calls.iter().zip(&self.owner.schema.fields()[input.columns.len()..]) {
@@ -76,7 +79,7 @@ impl Builder<'_> {
             self.join(&mut node, &keys, totals);
         }
         let domain: Vec<Expr> = window.domain.iter().map(|value| input.bind(value)).collect();
-        let everywhere = self.broadcast_within(&mut node, input.node, [&domain; 2], self.any_error(&partition_by));
+        let everywhere = self.broadcast_within(&mut node, input.node, [&domain; 2], self.any_error(of_partitions));
         let mut columns = input.columns;
         for ((result, error), call) in results.into_iter().zip(errors).zip(&window.calls) {
             let error = first_error([error.map(|error| error.renumbered(|at| first_total + at)), everywhere.clone()]);

@@ -71,6 +71,7 @@ impl Builder<'_> {
             tie_breakers: Vec::new(),
             pruned: None,
             domain: vec![],
+            is_of_groups: false,
             calls: Vec::new(),
         };
         let mut ranked = base;

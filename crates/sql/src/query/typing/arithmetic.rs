@@ -8,15 +8,13 @@ use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::Operator;
 
 use super::{
-    meeting::{make_constants_unsigned, make_fractions_exact},
-    operand::Operand,
+    meeting::{make_constants_unsigned, make_fractions_exact, widen_floats_beside_quotients},
+    operand::{Operand, Origin},
 };
 use crate::types::QUOTIENT_PLACES;
 
 /// Arrow gives a quotient so many more places than its dividend has.
 const ADDED_PLACES: i8 = 4;
-/// With more in the divisor, 128 bits would hold only dividends of under 16 digits before the point.
-const MOST_NARROW_DIVISOR_PLACES: i8 = 4;
 /// This leaves a product 14 digits before its point. That of two quotients would have 2.
 const MOST_PRODUCT_PLACES: i8 = 24;
 const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
@@ -31,7 +29,12 @@ pub fn prepare(
     keep_hours(left, right);
     keep_hours(right, left);
     make_fractions_exact(&mut [left, right], schema)?;
+    widen_floats_beside_quotients(&mut [left, right]);
     if left.is_whole() && right.is_whole() {
+        if operator == Operator::Divide && [left.origin, right.origin].contains(&Origin::Rounding) {
+            [left, right].into_iter().for_each(|side| side.cast(DataType::Float64));
+            return Ok(None);
+        }
         return Ok(of_integers(left, operator, right));
     }
     let Some((first, second)) = digits(&left.data_type).zip(digits(&right.data_type)) else { return Ok(None) };
@@ -43,11 +46,8 @@ pub fn prepare(
     let (dividend, product) =
         (first.1.max(QUOTIENT_PLACES - ADDED_PLACES), MOST_PRODUCT_PLACES.max(first.1).max(second.1));
     let (left_places, places) = match operator {
-        Operator::Divide if !is_wide && second.1 <= MOST_NARROW_DIVISOR_PLACES => {
-            left.cast(narrow(dividend));
-            return Ok(None);
-        }
-        Operator::Divide => (dividend, (dividend + ADDED_PLACES).min(DECIMAL128_MAX_PRECISION as i8)),
+        // Arrow cuts a quotient. So it gets one more place, and the cast of the result rounds.
+        Operator::Divide => (dividend + 1, dividend + ADDED_PLACES),
         Operator::Multiply
             if !is_wide && first.0 + second.0 > DECIMAL128_MAX_PRECISION && first.1 + second.1 > product =>
         {
@@ -57,9 +57,16 @@ pub fn prepare(
         _ if is_wide => (first.1, 0),
         _ => return Ok(None),
     };
+    let result = if is_wide { wide(places) } else { narrow(places.min(DECIMAL128_MAX_PRECISION as i8)) };
+    let scaled_digits = [first.0 as i8, -first.1, left_places, ADDED_PLACES, second.1.max(0)].map(i32::from);
+    if operator == Operator::Divide && !is_wide && scaled_digits.iter().sum::<i32>() <= DECIMAL128_MAX_PRECISION.into()
+    {
+        left.cast(narrow(left_places));
+        return Ok(Some(result));
+    }
     left.cast(if left_places == first.1 { DataType::Decimal256(first.0, first.1) } else { wide(left_places) });
     right.cast(DataType::Decimal256(second.0, second.1));
-    Ok((!is_wide).then(|| narrow(places)))
+    Ok((!is_wide || operator == Operator::Divide).then_some(result))
 }
 
 /// Where an unsigned number of 64 bits may give a negative one, the result is a `BIGINT`. The cast truncates a quotient.
@@ -84,7 +91,7 @@ fn keep_hours(date: &mut Operand, interval: &Operand) {
 }
 
 /// All the digits of an exact number, and those after its point.
-fn digits(data_type: &DataType) -> Option<(u8, i8)> {
+pub fn digits(data_type: &DataType) -> Option<(u8, i8)> {
     match *data_type {
         DataType::Decimal128(digits, places) | DataType::Decimal256(digits, places) => Some((digits, places)),
         _ if data_type.is_integer() => digits(&ANY_INTEGER),

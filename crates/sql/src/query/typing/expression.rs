@@ -10,6 +10,7 @@ use datafusion_common::{
 };
 use datafusion_expr::{
     Cast, Expr, ExprSchemable, LogicalPlan, Operator, Projection, TryCast,
+    binary::decimal_coercion,
     expr::{InSubquery, SetComparison},
     lit,
 };
@@ -17,21 +18,31 @@ use datafusion_functions::core::coalesce;
 
 use super::{
     arithmetic,
-    meeting::{Meeting, meet, meet_in_queries},
-    operand::{Operand, Origin, written_decimal},
+    items::Items,
+    meeting::{Meeting, make_fractions_exact, meet, meet_in_queries, narrow_constants},
+    operand::{Operand, Origin, item_type, written_decimal},
     untyped::{UNTYPED, read_texts},
 };
 use crate::{
     kernels,
-    query::{FIRST, long_numbers::beside_floats, time_units::is_comparison},
+    query::{
+        FIRST, is_rounding,
+        long_numbers::{beside_floats, unpadded},
+        time_units::is_comparison,
+    },
     sql_error::refusal,
     types::{has_places, with_leaves},
 };
 
-/// These give one of their arguments.
-const CHOICES: [&str; 5] = ["coalesce", "nvl", "nullif", "least", "greatest"];
-/// These give a decimal if their first argument is one.
-const EXACT: [&str; 6] = ["abs", "round", "trunc", "floor", "ceil", FIRST];
+/// These give one of their arguments, or a list of them.
+const CHOICES: [&str; 6] = ["coalesce", "nvl", "nullif", "least", "greatest", "make_array"];
+/// These give decimals if their first argument has them.
+const EXACT: [&str; 10] =
+    ["abs", "round", "trunc", "floor", "ceil", FIRST, "array_element", "array_min", "array_max", "array_compact"];
+/// In these the items of a list meet a value, or the items of another list.
+const OF_ITEMS: &str = "array_append array_concat array_except array_has array_has_all array_has_any array_intersect \
+    array_position array_positions array_prepend array_remove array_remove_all array_remove_n array_replace \
+    array_replace_all array_replace_n array_union";
 /// These give a `DOUBLE`, also of a `FLOAT`.
 const INEXACT: &str = "acos acosh asin asinh atan atan2 atanh cbrt cos cosh cot degrees exp ln log log10 log2 radians sin sinh sqrt tan tanh";
 
@@ -41,9 +52,15 @@ pub fn in_expression(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 /// An expression that is made of [`Origin::Fractions`], with decimals in their place.
 pub(super) fn as_decimal(expr: Expr, schema: &DFSchema) -> Result<Operand> {
-    fn with_decimals(expr: Expr) -> Result<Expr> {
+    fn with_decimals(mut expr: Expr) -> Result<Expr> {
         if let Some(exact) = written_decimal(&expr) {
             return Ok(lit(exact));
+        }
+        if let Expr::ScalarSubquery(query) = &mut expr {
+            let mut items = Items::of(&query.subquery, 0)?;
+            let decimal = &mut Operand::constant(ScalarValue::Decimal128(None, 1, 0));
+            make_fractions_exact(&mut Vec::from_iter(items.operands.iter_mut().chain([decimal])), &DFSchema::empty())?;
+            items.put_into(&mut query.subquery)?;
         }
         let (outline, mut parts) = take_apart(expr)?;
         for place in terms(&outline, parts.len()) {
@@ -55,8 +72,10 @@ pub(super) fn as_decimal(expr: Expr, schema: &DFSchema) -> Result<Operand> {
 }
 
 /// Whether it is only arithmetic on constants.
-pub(super) fn is_constant(expr: &Expr) -> bool {
-    let is_other = |part: &Expr| Ok(!matches!(part, Expr::Literal(..) | Expr::Negative(_) | Expr::BinaryExpr(_)));
+fn is_constant(expr: &Expr) -> bool {
+    let is_other = |part: &Expr| {
+        Ok(!matches!(part, Expr::Literal(..) | Expr::Negative(_) | Expr::BinaryExpr(_)) && unpadded(part).is_none())
+    };
     matches!(expr.exists(is_other), Ok(false))
 }
 
@@ -96,7 +115,13 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
     let wanted = prepare(&mut outline, &mut operands, schema)?;
     let stand_in = put_together(outline.clone(), operands.iter().map(Operand::stand_in))?;
     let data_type = stand_in.get_type(schema).unwrap_or(DataType::Null);
-    let origin = origin(&data_type, terms(&outline, operands.len()).into_iter().map(|place| &operands[place]));
+    let origin = match &outline {
+        Expr::ScalarSubquery(query) if query.subquery.schema().fields().len() == 1 => {
+            Items::of(&query.subquery, 0)?.are_fractions.then_some(Origin::Fractions)
+        }
+        Expr::ScalarFunction(call) if data_type.is_integer() && is_rounding(call.name()) => Some(Origin::Rounding),
+        _ => origin(&data_type, terms(&outline, operands.len()).into_iter().map(|place| &operands[place])),
+    };
     let mut result = Operand::new(put_together(outline, operands.into_iter().map(|it| it.expr))?, data_type);
     result.origin = origin.filter(|_| result.origin == Origin::Other).unwrap_or(result.origin);
     wanted.into_iter().for_each(|wanted| result.cast(wanted));
@@ -117,7 +142,23 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
         {
             return Err(refusal("an operator on bits takes only integers", "write CAST(number AS BIGINT)"));
         }
+        // This is `~bits`, and no unsigned number holds the -1.
+        (Expr::BinaryExpr(it), [bits, ones])
+            if it.op == BitwiseXor && bits.data_type == DataType::UInt64 && ones.expr == lit(-1_i64) =>
+        {
+            bits.cast(DataType::Int64);
+        }
         (Expr::BinaryExpr(it), _) if !is_comparison(it.op) => {}
+        (
+            Expr::BinaryExpr(_),
+            [float, Operand { expr: Expr::ScalarSubquery(query), origin: Origin::Fractions, .. }],
+        )
+        | (
+            Expr::BinaryExpr(_),
+            [Operand { expr: Expr::ScalarSubquery(query), origin: Origin::Fractions, .. }, float],
+        ) if float.data_type == DataType::Float32 => {
+            meet_in_queries(Some((float, schema)), std::slice::from_mut(&mut query.subquery), 0, Meeting::Comparison)?;
+        }
         (Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_), all) => {
             meet(&mut Vec::from_iter(all), Meeting::Comparison, schema)?;
         }
@@ -127,6 +168,15 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
         ) if subquery.subquery.schema().fields().len() == 1 => {
             let query = std::slice::from_mut(&mut subquery.subquery);
             meet_in_queries(Some((value, schema)), query, 0, Meeting::Comparison)?;
+        }
+        (Expr::InSubquery(InSubquery { subquery, .. }), [Operand { expr: Expr::ScalarFunction(row), .. }])
+            if row.name() == "struct" && row.args.len() == subquery.subquery.schema().fields().len() =>
+        {
+            for (column, field) in row.args.iter_mut().enumerate() {
+                let (mut value, query) = (typed(field.clone(), schema)?, std::slice::from_mut(&mut subquery.subquery));
+                meet_in_queries(Some((&mut value, schema)), query, column, Meeting::Comparison)?;
+                *field = value.expr;
+            }
         }
         (Expr::Case(case), all) => {
             let (mut results, mut tests) = (vec![], vec![]);
@@ -142,7 +192,23 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
         (Expr::ScalarFunction(call), [_, first, second]) if call.name() == "nvl2" => {
             meet(&mut [first, second], Meeting::Choice, schema)?;
         }
-        (Expr::ScalarFunction(call), all) if CHOICES.contains(&call.name()) || call.name() == "make_array" => {
+        (Expr::ScalarFunction(call), [value, other]) if call.name() == "nullif" => {
+            return prepare_nullif(value, other, schema);
+        }
+        (Expr::ScalarFunction(call), all) if OF_ITEMS.split_whitespace().any(|name| name == call.name()) => {
+            make_fractions_exact(&mut Vec::from_iter(&mut *all), schema)?;
+            // Coercion finds no common type for a list of decimals and one with other digits.
+            if let ("array_has", [list, item]) = (call.name(), all)
+                && let DataType::List(own) = &list.data_type
+                && own.data_type().is_decimal()
+                && let Some(common) =
+                    decimal_coercion(own.data_type(), &item.data_type).filter(|_| item.data_type.is_decimal())
+            {
+                list.cast(with_leaves(&list.data_type, |_| common.clone()));
+                item.cast(common);
+            }
+        }
+        (Expr::ScalarFunction(call), all) if CHOICES.contains(&call.name()) => {
             let mut all = Vec::from_iter(all);
             if call.name() == "coalesce" {
                 read_texts(&mut all);
@@ -169,11 +235,30 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
             make_room_for_default(value, default, schema)?;
         }
         (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), [value]) => {
+            let is_computed = written_decimal(&value.expr).is_none() && is_constant(&value.expr);
+            if field.data_type().is_decimal() && value.origin == Origin::Fractions && is_computed {
+                *value = as_decimal(std::mem::take(&mut value.expr), schema)?;
+            }
             round_for_cast(value, field.data_type());
         }
         _ => {}
     }
     Ok(None)
+}
+
+/// `other` is only compared, so it gives the result neither more places nor a time of day.
+fn prepare_nullif(value: &mut Operand, other: &mut Operand, schema: &DFSchema) -> Result<Option<DataType>> {
+    meet(&mut [value, other], Meeting::Choice, schema)?;
+    if value.data_type == DataType::Float32 {
+        narrow_constants(&mut [value, other]);
+    }
+    Ok(match (arithmetic::digits(&value.data_type), &other.data_type) {
+        (Some((digits @ ..=DECIMAL128_MAX_PRECISION, own)), &DataType::Decimal128(_, more)) if own < more => {
+            Some(DataType::Decimal128(digits, own))
+        }
+        (_, DataType::Timestamp(..)) if value.data_type == DataType::Date32 => Some(DataType::Date32),
+        _ => None,
+    })
 }
 
 /// The default of `lag` is cast to the type of its value, which must not cut it.
@@ -232,8 +317,14 @@ fn terms(outline: &Expr, operands: usize) -> Vec<usize> {
 
 /// The origin that a result has from its terms, if those of its own kind of number all have the same.
 fn origin<'a>(result: &DataType, terms: impl Iterator<Item = &'a Operand>) -> Option<Origin> {
-    let is_alike = |it: &DataType| it.is_floating() && result.is_floating() || it.is_decimal() && result.is_decimal();
+    let is_alike = |it: &DataType| {
+        item_type(it).is_floating() && item_type(result).is_floating()
+            || item_type(it).is_decimal() && result.is_decimal()
+    };
     let terms = Vec::from_iter(terms);
+    if result.is_integer() {
+        return terms.iter().any(|term| term.origin == Origin::Rounding).then_some(Origin::Rounding);
+    }
     let mut origins = terms.iter().filter(|term| is_alike(&term.data_type)).map(|term| term.origin);
     match origins.next() {
         Some(first) => origins.all(|other| other == first).then_some(first),

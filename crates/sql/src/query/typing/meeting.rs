@@ -4,13 +4,19 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::DataType;
 use datafusion_common::{DFSchema, Result, ScalarValue};
-use datafusion_expr::{Expr, ExprSchemable, LogicalPlan, Projection};
+use datafusion_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
 
 use super::{
-    expression::{as_decimal, is_constant, typed},
-    operand::{Operand, Origin, decimal},
+    expression::{as_decimal, typed},
+    items::Items,
+    operand::{Operand, Origin, decimal, item_type},
 };
-use crate::{query::texts_for_times::select_list, sql_error::refusal};
+use crate::{
+    algebra::fields::{ByName, in_order_of, misplaced_name},
+    query::long_numbers::unpadded,
+    sql_error::refusal,
+    types::is_quotient,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Meeting {
@@ -22,8 +28,13 @@ pub enum Meeting {
 pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) -> Result<()> {
     if meeting == Meeting::Comparison {
         meet_inside(values, schema)?;
+    } else {
+        give_constants_the_zone(values);
     }
-    let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else { return Ok(()) };
+    order_fields(values);
+    let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else {
+        return make_fractions_exact(values, schema);
+    };
     for value in values.iter_mut() {
         if let Some(known) = value.text().and_then(|text| read_number(text.trim(), &number)) {
             **value = Operand::constant(known);
@@ -36,38 +47,79 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
     }
     make_fractions_exact(values, schema)?;
     make_constants_unsigned(values);
+    if meeting == Meeting::Comparison {
+        widen_floats_beside_quotients(values);
+    }
     let floats = values.iter().map(|it| it.data_type.clone()).filter(DataType::is_floating);
     if let Some(float) = floats.max_by_key(DataType::primitive_width) {
         values.iter_mut().filter(|it| it.data_type.is_decimal()).for_each(|it| it.cast(float.clone()));
     }
-    // The `FLOAT` that was written as 0.1 is not the `DOUBLE` 0.1.
-    let is_float_or_constant = |it: &&mut Operand| it.data_type == DataType::Float32 || it.expr.as_literal().is_some();
-    if meeting == Meeting::Comparison
-        && has(values, |it| it.data_type == DataType::Float32)
-        && values.iter().all(is_float_or_constant)
-    {
+    if meeting == Meeting::Comparison {
+        narrow_constants(values);
+    }
+    Ok(())
+}
+
+/// The `FLOAT` that was written as 0.1 is not the `DOUBLE` 0.1.
+pub fn narrow_constants(values: &mut [&mut Operand]) {
+    let constant = |it: &Operand| it.expr.as_literal().cloned().or_else(|| Some(unpadded(&it.expr)?.into()));
+    let is_float_or_constant = |it: &&mut Operand| it.data_type == DataType::Float32 || constant(it).is_some();
+    if has(values, |it| it.data_type == DataType::Float32) && values.iter().all(is_float_or_constant) {
         for value in values.iter_mut() {
-            if let Some(&ScalarValue::Float64(Some(wide))) = value.expr.as_literal()
+            if let Some(ScalarValue::Float64(Some(wide))) = constant(value)
                 && (wide as f32).to_string() == wide.to_string()
             {
                 **value = Operand::constant((wide as f32).into());
             }
         }
     }
-    Ok(())
 }
 
-/// Rows that are written out meet field by field, and the items of such lists all meet each other.
+/// A `TIMESTAMPTZ` constant is in UTC only for want of a zone. Coercion would move the values beside it there.
+fn give_constants_the_zone(values: &mut [&mut Operand]) {
+    let zone = values.iter().find_map(|value| match &value.data_type {
+        DataType::Timestamp(_, Some(zone)) if &**zone != "UTC" => Some(zone.clone()),
+        _ => None,
+    });
+    for value in values {
+        if let (DataType::Timestamp(unit, Some(own)), Expr::Cast(cast), Some(_)) =
+            (&value.data_type, &value.expr, &zone)
+            && &**own == "UTC"
+            && !cast.expr.any_column_refs()
+            && !cast.expr.contains_outer()
+        {
+            value.cast(DataType::Timestamp(*unit, zone.clone()));
+        }
+    }
+}
+
+/// Coercion takes two structs for one type if their types are the same by place, although it pairs their fields by name.
+fn order_fields(values: &mut [&mut Operand]) {
+    let Some(first) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_nested) else { return };
+    if has(values, |it| misplaced_name(&it.data_type, &first, ByName::IfAllMatch).is_some()) {
+        values.iter_mut().for_each(|value| value.cast(in_order_of(&value.data_type, &first)));
+    }
+}
+
+/// Rows and structs that are written out meet field by field, and the items of such lists all meet each other.
 fn meet_inside(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
     let written = |value: &&mut Operand| match &value.expr {
-        Expr::ScalarFunction(call) if matches!(call.name(), "struct" | "make_array") => Some(call.clone()),
+        Expr::ScalarFunction(call) if matches!(call.name(), "struct" | "named_struct" | "make_array") => {
+            Some(call.clone())
+        }
         _ => None,
     };
     let Some(calls) = values.iter().map(written).collect::<Option<Vec<_>>>() else { return Ok(()) };
-    let parts = calls.iter().map(|call| call.args.iter().map(|part| typed(part.clone(), schema)).collect());
+    let parts = calls.iter().zip(&*values).map(|(call, value)| {
+        call.args.iter().map(|part| typed(part.clone(), value.schema.as_deref().unwrap_or(schema))).collect()
+    });
     let (mut parts, mut meetings) = (parts.collect::<Result<Vec<Vec<_>>>>()?, BTreeMap::<_, Vec<_>>::new());
-    for (place, part) in parts.iter_mut().flat_map(|own| own.iter_mut().enumerate()) {
-        meetings.entry((calls[0].name() == "struct").then_some(place)).or_default().push(part);
+    for (call, own) in calls.iter().zip(&mut parts) {
+        for (place, part) in places(call, &values[0].data_type).into_iter().zip(own) {
+            if let Some(place) = place {
+                meetings.entry(place).or_default().push(part);
+            }
+        }
     }
     meetings.values_mut().try_for_each(|parts| meet(parts, Meeting::Comparison, schema))?;
     for ((value, call), parts) in values.iter_mut().zip(calls).zip(parts) {
@@ -77,6 +129,21 @@ fn meet_inside(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
+/// For each argument but a name, the part of `first` that it is compared with.
+fn places(call: &ScalarFunction, first: &DataType) -> Vec<Option<usize>> {
+    let count = call.args.len();
+    match (call.name(), first) {
+        ("named_struct", DataType::Struct(fields)) => {
+            let place = |name: &Expr| Some(fields.find(name.as_literal()?.try_as_str()??)?.0);
+            let by_name: Option<Vec<_>> = call.args.iter().step_by(2).map(place).collect();
+            let places = by_name.unwrap_or_else(|| (0..count / 2).collect());
+            places.into_iter().flat_map(|place| [None, Some(place)]).collect()
+        }
+        ("struct", _) => (0..count).map(Some).collect(),
+        _ => vec![Some(0); count],
+    }
+}
+
 /// The same for one column of some queries, and perhaps a `value` that they are compared with.
 pub fn meet_in_queries(
     value: Option<(&mut Operand, &DFSchema)>,
@@ -84,41 +151,34 @@ pub fn meet_in_queries(
     column: usize,
     meeting: Meeting,
 ) -> Result<()> {
-    let types = Vec::from_iter(queries.iter().map(|query| query.schema().field(column).data_type().clone()));
-    if types.iter().chain(value.as_ref().map(|(it, _)| &it.data_type)).all(|it| *it == types[0]) {
+    let types = Vec::from_iter(queries.iter().map(|query| query.schema().field(column).data_type()));
+    if types.iter().copied().chain(value.as_ref().map(|(it, _)| &it.data_type)).all(|it| it == types[0]) {
         return Ok(());
     }
-    let lists = Vec::from_iter(queries.iter().map(select_list));
-    let item = |items: &[Expr]| items[column].clone().unalias_nested().data;
-    let operand = |item: Expr, data_type: DataType| match data_type.is_floating() && is_constant(&item) {
-        true => typed(item, &DFSchema::empty()),
-        false => Ok(Operand::new(item, data_type)),
-    };
-    let operands = lists.iter().zip(types).map(|((items, _), data_type)| operand(item(items), data_type));
-    let mut operands = operands.collect::<Result<Vec<_>>>()?;
+    let mut items = queries.iter().map(|query| Items::of(query, column)).collect::<Result<Vec<_>>>()?;
     let (value, schema) = value.unzip();
-    let mut all = Vec::from_iter(value.into_iter().chain(&mut operands));
+    let mut all = Vec::from_iter(value.into_iter().chain(items.iter_mut().flat_map(|it| &mut it.operands)));
     meet(&mut all, meeting, schema.unwrap_or(&DFSchema::empty()))?;
-    for ((query, (mut items, input)), operand) in queries.iter_mut().zip(lists).zip(operands) {
-        if operand.expr != item(&items) {
-            let (table, field) = query.schema().qualified_field(column);
-            items[column] = operand.expr.alias_qualified(table.cloned(), field.name());
-            *query = LogicalPlan::Projection(Projection::try_new(items, input)?).into();
+    items.into_iter().zip(queries).try_for_each(|(items, query)| items.put_into(query))
+}
+
+/// Makes `0.5` a decimal where it meets one, unless a real float is there too.
+pub fn make_fractions_exact(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
+    if has(values, |it| item_type(&it.data_type).is_decimal() && it.origin != Origin::Integers)
+        && !has(values, |it| item_type(&it.data_type).is_floating() && it.origin != Origin::Fractions)
+    {
+        for value in values.iter_mut().filter(|it| it.origin == Origin::Fractions) {
+            **value = as_decimal(std::mem::take(&mut value.expr), value.schema.as_deref().unwrap_or(schema))?;
         }
     }
     Ok(())
 }
 
-/// Makes `0.5` a decimal where it meets one, unless a real float is there too.
-pub fn make_fractions_exact(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
-    if has(values, |it| it.data_type.is_decimal() && it.origin != Origin::Integers)
-        && !has(values, |it| it.data_type.is_floating() && it.origin != Origin::Fractions)
-    {
-        for value in values.iter_mut().filter(|it| it.origin == Origin::Fractions) {
-            **value = as_decimal(std::mem::take(&mut value.expr), schema)?;
-        }
+/// To DuckDB a quotient of decimals is a `DOUBLE`, and PostgreSQL makes one of any decimal that meets a `FLOAT`.
+pub fn widen_floats_beside_quotients(values: &mut [&mut Operand]) {
+    if has(values, |it| is_quotient(&it.data_type)) {
+        values.iter_mut().filter(|it| it.data_type == DataType::Float32).for_each(|it| it.cast(DataType::Float64));
     }
-    Ok(())
 }
 
 /// Gives `10` the type of a `BIGINT UNSIGNED` that it meets. Coercion would make decimals of both.

@@ -4,6 +4,7 @@
 
 mod arithmetic;
 mod expression;
+mod items;
 mod meeting;
 mod operand;
 mod planner;
@@ -16,7 +17,6 @@ use datafusion_common::{
     tree_node::{Transformed, TreeNode},
 };
 use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Union};
-use datafusion_optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 pub use expression::in_expression;
 pub use planner::Operators;
 pub use untyped::{UNTYPED, hide_texts};
@@ -74,5 +74,5 @@ fn in_union(mut union: Union) -> Result<LogicalPlan> {
     for column in 0..union.schema.fields().len() {
         meet_in_queries(None, &mut union.inputs, column, Meeting::Choice)?;
     }
-    TypeCoercionRewriter::coerce_union(union)
+    items::union(union.inputs)
 }

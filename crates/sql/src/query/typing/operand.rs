@@ -1,7 +1,7 @@
 //! An expression together with its type, so that finding the types of a whole tree takes one pass.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
-use datafusion_common::ScalarValue;
+use datafusion_common::{DFSchemaRef, ScalarValue};
 use datafusion_expr::{Expr, cast, lit};
 
 use crate::query::long_numbers::carried;
@@ -14,22 +14,26 @@ pub struct Operand {
     /// `Null` also if it has none, which coercion will report.
     pub data_type: DataType,
     pub origin: Origin,
+    /// The columns that it can name, if it is an item of another query.
+    pub schema: Option<DFSchemaRef>,
 }
 
-/// Why a number has its type.
+/// Why a number, or a list of numbers, has its type.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
     /// It is a `DOUBLE` only because of constants such as `0.5`.
     Fractions,
     /// It is a decimal only because no integer holds both a `BIGINT` and a `BIGINT UNSIGNED`.
     Integers,
+    /// It is an integer only because `floor` and its kin keep the type of one. In PostgreSQL they do not.
+    Rounding,
     Other,
 }
 
 impl Operand {
     pub fn new(expr: Expr, data_type: DataType) -> Self {
         let is_fraction = data_type == DataType::Float64 && written_decimal(&expr).is_some();
-        Self { expr, data_type, origin: if is_fraction { Origin::Fractions } else { Origin::Other } }
+        Self { expr, data_type, origin: if is_fraction { Origin::Fractions } else { Origin::Other }, schema: None }
     }
 
     pub fn constant(value: ScalarValue) -> Self {
@@ -58,6 +62,11 @@ impl Operand {
     pub fn is_whole(&self) -> bool {
         self.data_type.is_integer() || self.origin == Origin::Integers
     }
+}
+
+/// That of a list's items, and any other type as it is.
+pub fn item_type(data_type: &DataType) -> &DataType {
+    if let DataType::List(item) = data_type { item_type(item.data_type()) } else { data_type }
 }
 
 /// The decimal that a `DOUBLE` constant was written as.

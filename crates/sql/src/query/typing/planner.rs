@@ -1,6 +1,6 @@
 //! Operators that DataFusion's planner would refuse for their types.
 
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{
     Expr, ExprSchemable, GetFieldAccess, cast,
@@ -9,9 +9,7 @@ use datafusion_expr::{
 use datafusion_functions_nested::expr_fn::array_element;
 use datafusion_sql::sqlparser::ast::BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 
-use crate::kernels;
-
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+use crate::kernels::{self, INTERVAL};
 
 #[derive(Debug)]
 pub struct Operators;

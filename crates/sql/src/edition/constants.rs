@@ -1,0 +1,100 @@
+//! Since which edition a constant has had its type in the places that are further from what it meets.
+
+use std::ops::ControlFlow;
+
+use datafusion_sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Value};
+
+use super::{Changed, Edition, facts::Facts, syntax::has_name};
+use crate::query::{bare, folded_path, is_padded};
+
+/// `is_compared` if it is a side of a comparison.
+pub fn admit_expr(edition: Edition, facts: Facts, expr: &Expr, is_compared: bool) -> Result<(), Changed> {
+    use Expr::*;
+    let is_call_of = |names: &[&str]| matches!(expr, Function(call) if names.contains(&&*folded_path(&call.name)));
+    let construct = match expr {
+        Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. })
+            if facts.has_local_zone && !is_compared && is_instant(data_type) && !has_name(expr, |_| true) =>
+        {
+            "a TIMESTAMPTZ constant beside another zone"
+        }
+        _ if facts.has_nullif_of_float && is_call_of(&["nullif"]) && has_fraction(expr) => "`nullif` of a FLOAT",
+        _ if !facts.has_retyped_constant => return Ok(()),
+        Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })
+            if !is_compared && is_padded(digits) && may_add_places(digits, facts) =>
+        {
+            "a fraction that ends in a zero beside decimals"
+        }
+        Cast { expr: value, data_type, .. } if is_decimal(data_type) && is_computed_fraction(value) => {
+            "a computed constant that is cast to a decimal"
+        }
+        Subquery(query) | InSubquery { subquery: query, .. }
+            if items(&query.body)
+                .iter()
+                .any(|it| has_fraction(it) && (facts.computes_with_constants || !has_name(it, |_| true))) =>
+        {
+            "a subquery that selects a fraction beside decimals"
+        }
+        _ if (matches!(expr, Array(_) | Dictionary(_) | Struct { .. })
+            || is_call_of(&["make_array", "make_list", "named_struct"]))
+            && has_fraction(expr) =>
+        {
+            "a list or a struct with a fraction beside decimals"
+        }
+        _ => return Ok(()),
+    };
+    edition.admit(3, construct)
+}
+
+pub fn admit_query(edition: Edition, facts: Facts, body: &SetExpr) -> Result<(), Changed> {
+    let has_one = match body {
+        _ if !facts.has_retyped_constant => false,
+        SetExpr::SetOperation { .. } => items(body).into_iter().any(has_fraction),
+        SetExpr::Values(_) => items(body).into_iter().any(is_computed_fraction),
+        _ => false,
+    };
+    edition.admit(if has_one { 3 } else { 0 }, "a fraction in a set operation or a VALUES beside decimals")
+}
+
+fn items(body: &SetExpr) -> Vec<&Expr> {
+    use SelectItem::{ExprWithAlias, UnnamedExpr};
+    match body {
+        SetExpr::Select(select) => Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+            UnnamedExpr(expr) | ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        })),
+        SetExpr::Query(query) => items(&query.body),
+        SetExpr::SetOperation { left, right, .. } => [items(left), items(right)].concat(),
+        SetExpr::Values(values) => values.rows.iter().flat_map(|row| &row.content).collect(),
+        _ => vec![],
+    }
+}
+
+/// Whether its type may come from a constant such as `0.5`. A parameter or a function of the workflow's may give one.
+fn has_fraction(expr: &Expr) -> bool {
+    let look = |part: &Expr| match part {
+        Expr::Value(it) if matches!(&it.value, Value::Number(digits, _) if digits.contains(['.', 'e', 'E'])) => {
+            ControlFlow::Break(())
+        }
+        Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => ControlFlow::Break(()),
+        Expr::Function(call) if !super::syntax::is_listed(&folded_path(&call.name)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    !matches!(bare(expr), Expr::Cast { .. }) && ast::visit_expressions(expr, look).is_break()
+}
+
+fn is_computed_fraction(expr: &Expr) -> bool {
+    !matches!(bare(expr), Expr::Value(_)) && !has_name(expr, |_| true) && has_fraction(expr)
+}
+
+fn may_add_places(digits: &str, facts: Facts) -> bool {
+    let places = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    facts.multiplies_decimals || facts.fewest_places.is_none_or(|fewest| i64::from(fewest) < places as i64)
+}
+
+fn is_decimal(data_type: &ast::DataType) -> bool {
+    matches!(data_type, ast::DataType::Decimal(_) | ast::DataType::Numeric(_))
+}
+
+fn is_instant(data_type: &ast::DataType) -> bool {
+    matches!(data_type, ast::DataType::Timestamp(_, ast::TimezoneInfo::Tz | ast::TimezoneInfo::WithTimeZone))
+}

@@ -1,0 +1,15 @@
+# N: a pro-rata amount was a cent short
+
+**State:** fixed. **Found by:** the second independent check of SQL, models and forks.
+
+**How it showed.** `round(premium / 12 * 6, 2)` was a cent below both peers for 9% of amounts, and `floor(128.00 / 12 * 12)` was 127.
+
+**Cause.** A quotient or an `avg` of decimals was cut at its last place, so it was never too high.
+
+**Fix.** Both are rounded, halves away from zero, as in PostgreSQL. A quotient is computed with one more place, in 256 bits unless its types promise that 128 will do.
+
+**Test.** Near the end of `tests/peers/expressions/numbers.sql`.
+
+**Cost.** More quotients take 256 bits, which was not timed. Every run of an earlier release with such a quotient or `avg` is paused.
+
+**Left.** PostgreSQL rounds at another place, often the 16th. Where the repeating digits differ, as in sevenths, a product can fall on the other side of a tie.

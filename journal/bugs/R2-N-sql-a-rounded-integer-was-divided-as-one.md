@@ -1,0 +1,15 @@
+# N: `floor(days / 7) / 52` was truncated
+
+**State:** fixed. **Found by:** the second independent check of SQL, models and forks.
+
+**How it showed.** It was 0 for 91 days, where both peers give 0.25.
+
+**Cause.** `round`, `floor`, `ceil` and `trunc` keep an integer's type here. In PostgreSQL they do not, and DuckDB's `/` never truncates.
+
+**Fix.** Such an integer has an origin of its own, which makes a quotient a `DOUBLE`.
+
+**Test.** Near the end of `tests/peers/expressions/numbers.sql`.
+
+**Cost.** A query that counted on the truncation needs a `floor` around its quotient. A run of an earlier release that may have it is paused.
+
+**Left.** [A column](R2-N-sql-a-column-forgets-how-it-was-computed.md) has no origin.
