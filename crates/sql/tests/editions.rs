@@ -55,7 +55,7 @@ fn ordinary_sql_goes_on() {
         CASE WHEN id > 1 THEN s ELSE 'none' END; id & 1; d + INTERVAL '1' MONTH; d > '2024-02-01'; \
         to_char(d, '%Y'); s || id || d; date_part('year', opened); avg(x) FILTER (WHERE ok AND NOT i IN (1, 2)); \
         1 / (1 + exp(-x)); row_number() OVER (PARTITION BY s ORDER BY d DESC); CAST(x AS BIGINT); e - d > 30; \
-        m > 100.00; x * 0.50; split_part(s, ', ', -1); d + INTERVAL '1.5 days'; floor(x) / 2; \
+        m > 100.00; x * 0.50; split_part(s, ', ', -1); floor(x) / 2; \
         s SIMILAR TO '(A|B)[0-9]%'; regexp_match(s, '([A-Z])([0-9]+)')";
     for edition in 0..=EDITION {
         let paused = Vec::from_iter(same.split("; ").filter(|item| !goes_on(edition, &selecting(item))));
@@ -66,7 +66,7 @@ fn ordinary_sql_goes_on() {
 #[test]
 fn ordinary_sql_over_decimals_goes_on() {
     let same = "coalesce(m, 0.00); m * 1.15; m > (SELECT max(m) * 0.5 FROM t); nullif(m, 0); m IN (0.50, 1.5); \
-        (closed - opened) * 2; x * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; ~n & 3";
+        (closed - opened) * 2; x * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3";
     assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !goes_on(2, &selecting(item)))), [""; 0]);
 }
 
