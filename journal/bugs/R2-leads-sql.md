@@ -8,3 +8,4 @@
 | The last digit of a negative decimal's median differs from DuckDB's | Not reproduced: both cut -51.005 to -51.00. The lead itself saw DuckDB vary there, and PostgreSQL has no such median. |
 | A cast of a `DOUBLE` to a decimal may depend on its batch | Ruled out. Below 10^15 units both paths round the same product, and a larger value always takes the slow one: `test_the_cast_of_a_near_half_does_not_depend_on_its_neighbours`. |
 | The sweep in docs/experiments.md is refused for examples/calibrate.yaml | Ruled out. The manual's command stands for any `WORKFLOW` with those parameters, and does not name that file. |
+| A correlated `NOT EXISTS` on a hot key, and a join that mixes `=` with `IS NOT DISTINCT FROM`, look quadratic | Left as a matter of speed, from reading the code. Only the `=` is hashed, and the rest is tested for each pair that it gives. |
