@@ -12,7 +12,8 @@ epoch that has saved a version.
 minute, if a read or a worker's own fault has ended that (`coordinator/src/standstill.rs`). The count is the record's, as each such
 epoch may have another coordinator. A run that waits for a refresh, or for the files that it begins with, yields as one that works does.
 
-**Test.** `test_a_run_that_the_store_refuses_gives_its_turn_to_one_that_waits` in `tests/faults/test_standstills.py`.
+**Test.** `test_a_run_that_the_store_refuses_gives_its_turn_to_one_that_waits` and
+`test_so_does_one_that_waits_for_an_input_to_refresh` in `tests/faults/test_standstills.py`.
 
 **Cost.** Meanwhile its status gives its place in the queue, and not the refusal. It still takes its turns, so a long run beside it
 still yields now and then.

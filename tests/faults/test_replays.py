@@ -218,7 +218,6 @@ def test_a_replay_prefers_two_right_copies_to_a_stale_one_that_is_slow(tmp_path)
         assert_is_read(run, fleet.workers[0])
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-inputs-a-lone-right-copy-waits-for-a-slow-one")
 @pytest.mark.parametrize("second", [5_000_000, None], ids=["one right copy", "two"])
 def test_a_lone_right_copy_does_not_wait_for_a_stale_one_that_is_slow(second, tmp_path):
     with lost_run(tmp_path, 5, Case("costly", PAIRS, {"days/{iteration}/": DAYS})) as (fleet, run, _):
@@ -226,6 +225,14 @@ def test_a_lone_right_copy_does_not_wait_for_a_stale_one_that_is_slow(second, tm
         done = read(run, fleet.workers[0], 15)
         assert done.returncode == 0, done.output
         oracle.compare(run.want, run.folder / "got")
+
+
+@pytest.mark.parametrize("second", [6_000_000, 500_000], ids=["slow", "quick"])
+def test_nor_for_two_that_differ_though_it_takes_seconds_itself(second, tmp_path):
+    workflow = PAIRS.replace("100000 ELSE", "900000 WHEN cents = 3 AND $iteration = 4 THEN 25000 ELSE")
+    with lost_run(tmp_path, 5, Case("costly", workflow, {"days/{iteration}/": DAYS})) as (fleet, run, _):
+        start_with_own_copies(fleet, run, [5_000_000, second, None])
+        assert_is_read(run, fleet.workers[0])
 
 
 def test_a_replay_comes_to_rest_if_all_copies_are_stale_and_differ(tmp_path):

@@ -126,6 +126,17 @@ def test_reads_of_one_object_that_keep_failing_end_no_epoch(status, seconds, s3,
     assert_ends_in_epoch(readers, run, 1)
 
 
+def test_nor_do_looks_at_one_object_of_a_batch(s3, proxy, readers):
+    bucket, asked = s3.new_bucket(), itertools.count()
+    for day in (1, 2):
+        upload(s3, bucket, f"days/{day}")
+        s3.client.put_object(Bucket=bucket, Key=f"days/{day}/claims/_SUCCESS", Body=b"")
+    proxy.fault = lambda method, path: 500 if method == "HEAD" and "2/claims/3" in path and next(asked) < 15 else None
+    run = submit(readers, (SUMS % 2).replace("claims/", '"days/{iteration}/claims/"'), f"s3://{bucket}")
+    assert_ends_in_epoch(readers, run, 1)
+    assert next(asked) > 15
+
+
 def test_objects_that_time_out_cost_another_run_over_their_bucket_nothing(s3, proxy, readers):
     stalled, sound = (upload(s3, bucket, prefix) for bucket in [s3.new_bucket()] for prefix in ("stalled", "sound"))
     with failing_objects(proxy, "/sound/claims/[1-5]", 403):
@@ -159,16 +170,24 @@ def test_a_worker_that_leaves_first_lets_its_epoch_save_a_version(how, epoch, se
     leaver.stop() if how == "stop" else readers.command("drain", leaver.name)
 
 
+def large_file():
+    return parquet(np.tile([3**34, 5**22], 3_000_000))
+
+
+def room_for_one_large_run(folder, **variables):
+    fleet = Fleet(folder, 2, members=1, threads=1, **variables)
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "384MiB"]
+    return fleet
+
+
 def test_a_run_that_the_store_refuses_gives_its_turn_to_one_that_waits(s3, proxy, tmp_path):
-    bucket, contents = s3.new_bucket(), parquet(np.tile([3**34, 5**22], 3_000_000))
+    bucket, contents = s3.new_bucket(), large_file()
     (tmp_path / "data/claims").mkdir(parents=True)
     for number in range(FILES):
         s3.client.put_object(Bucket=bucket, Key=f"claims/{number}.parquet", Body=contents)
         (tmp_path / f"data/claims/{number}.parquet").write_bytes(contents)
-    fleet = Fleet(tmp_path, 2, members=1, threads=1, **proxy.environment)
-    for worker in fleet.workers:
-        worker.arguments += ["--memory", "384MiB"]
-    with fleet:
+    with room_for_one_large_run(tmp_path, **proxy.environment) as fleet:
         with failing_objects(proxy, "/claims/", 403):
             refused = submit(fleet, SUMS % 2, f"s3://{bucket}")
             fleet.wait_for_status(refused, "the refusal", lambda it: "403" in (it["reason"] or ""))
@@ -177,6 +196,29 @@ def test_a_run_that_the_store_refuses_gives_its_turn_to_one_that_waits(s3, proxy
             want = column(fleet, local, "total", "cents")
             fleet.wait_for_status(refused, "the refusal again", lambda it: "403" in (it["reason"] or ""))
         assert column(fleet, refused, "total", "cents") == want
+
+
+def test_so_does_one_that_waits_for_an_input_to_refresh(tmp_path):
+    (data := tmp_path / "data/claims").mkdir(parents=True)
+    for number in range(FILES):
+        (data / f"{number}.parquet").write_bytes(large_file())
+    (rates := data.parent / "rates.csv").write_text("r\n7\n")
+    workflow = SUMS.replace("claims/}", "claims/, rates: {path: rates.csv, refresh: 3}}")
+    with room_for_one_large_run(tmp_path) as fleet:
+        stuck = submit(
+            fleet, workflow.replace("7)) AS cents FROM", "r)) AS cents FROM rates,") % 1_000_000, data.parent
+        )
+        rates.unlink()
+        fleet.wait_for_status(
+            stuck, "the wait", lambda it: f"for version {it['saved_version'] + 1}:" in str(it["reason"])
+        )
+        # Its next epoch saves nothing.
+        fleet.command("pause", stuck)
+        fleet.command("resume", stuck)
+        fleet.wait_for_pause(stuck, "cannot be refreshed")
+        other = submit(fleet, SUMS % 2, data.parent)
+        wait_for("its turn", lambda: fleet.status(other)["phase"] != "queued", timeout=120)
+        assert fleet.logged("has had its turn")
 
 
 @pytest.mark.parametrize("in_flight", [1, 2])

@@ -97,6 +97,10 @@ pub(crate) async fn coordinate(
             Ok(submission) => submission,
             Err(reason) => return step_down(service, &entry, record, Some(reason)).await,
         };
+        if retryable_failure.is_none() && record.retry_status.gave_way {
+            // What this worker could not read was the copy that has just given way.
+            service.inputs.forget_outage(&submission.definition.outage_scope());
+        }
         let demand = record.demand(&submission.demand);
         if reservation.is_none() && placement.is_none() && record.needs_admission() {
             let offered = service.tasks.take_offer(id, epoch);

@@ -4,13 +4,26 @@
 //! wrong batch, and need not wait for a vote. It still tries one, as that finds the right copy if this worker's is stale.
 //! Without one, each copy that is in reach is tried in turn, by a coordinator that has it.
 
+use std::time::Duration;
+
 use baton_connectors::InputError;
-use baton_inputs::{Arrival, Asking, DataRoot, InputScope, pin_batches};
-use baton_protocol::{Digest, Version, copies::Member, pause::Condition};
+use baton_inputs::{Arrival, Asking, DataRoot, InputScope, holders_of_other_batches, pin_batches};
+use baton_protocol::{Digest, Version, copies::Member, ledger::Ledger, pause::Condition, record::RunRecord};
 use baton_submission::Submission;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
-use crate::lease::Lease;
+use crate::{
+    failures::find_successor,
+    lease::{Deposed, Lease},
+    loop_end::LoopEnd,
+    streams::root_of,
+};
+
+/// A version from a disputed batch gets this long in the first round, beside twice the time that one has usually taken.
+const FIRST_SLICE: Duration = Duration::from_secs(1);
+/// Slices end after so many failed tries. A copy that has failed may be tried again, and the right one needs a try left.
+const MOST_FAILED_TRIES: usize = 4;
 
 type Pinned = Vec<Result<Arrival, InputError>>;
 
@@ -93,6 +106,41 @@ pub(crate) fn may_give_way(lease: &Lease, worker_group: &[Member]) -> bool {
         let is_third = |member: &Member| member.machine != me.machine && !status.unable.contains(&member.name);
         !status.gave_way && status.tried_copies.is_empty() && worker_group.iter().any(is_third)
     }
+}
+
+/// Returns once it has given a replay to a machine with other contents in the batch that it is stuck on. Only a replay's end
+/// tells a stale copy from a slow one, so they take turns, which double from round to round.
+pub(crate) async fn take_turns(lease: &Lease, loop_end: &LoopEnd, submission: &Submission) -> Result<(), Deposed> {
+    let (fleet, record) = (&lease.service.fleet, lease.record());
+    let usual_time = record.usage.time.div_f64((record.saved_version() - record.forked_at()).max(1) as f64);
+    let slice = (FIRST_SLICE + 2 * usual_time).saturating_mul(1 << (record.fruitless_epochs() / 2).min(16));
+    let streams = submission.inputs.iter().map(|input| input.scope.clone());
+    let streams = Vec::from_iter(streams.filter(|scope| scope.path.contains("{iteration}")));
+    let mut rivals = Vec::new();
+    while rivals.is_empty() {
+        let done = loop_end.ledger.peek(Ledger::complete_through);
+        let is_stuck = timeout(slice, loop_end.ledger.until(|ledger| ledger.complete_through() > done)).await.is_err();
+        // The first batch is the submission's, whoever coordinates.
+        if is_stuck
+            && (1..record.saved_version()).contains(&done)
+            && lease.old_batches.unconfirmed().is_some()
+            && record.retry_status.tried_copies.len() < MOST_FAILED_TRIES
+        {
+            rivals = holders_of_other_batches(root_of(&lease.service, &record, submission), &streams, done + 1).await;
+        }
+    }
+    rivals.sort_by_cached_key(|_| fleet.host.runtime.random());
+    let resign = |record: &mut RunRecord| {
+        record
+            .retry_status
+            .note_unable(&fleet.me.name, "its copy of a batch takes long, so another machine's is tried");
+        (record.retry_status.gave_way, record.coordinator) = (true, None);
+    };
+    lease.write(resign).await?;
+    let (own_fleet, record) = (fleet.clone(), lease.record());
+    // The epoch may end at any moment now.
+    fleet.host.spawn(async move { find_successor(&own_fleet, &record, &rivals).await });
+    Ok(())
 }
 
 fn is_refused(lease: &Lease) -> bool {

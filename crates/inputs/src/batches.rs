@@ -12,7 +12,7 @@ use crate::{
     pin::{Pinned, SENSELESS, pin},
     references::References,
     tally::Lack,
-    view::{Listing, Source, list},
+    view::{Listing, Source, View, list},
     vote::{self, Vote},
 };
 
@@ -58,13 +58,7 @@ pub async fn pin_batches(
     version: Version,
     asking: Asking,
 ) -> Vec<Result<Arrival, InputError>> {
-    let source = |it: &InputScope| Source {
-        spec: it.path.as_str().into(),
-        batch: Some(version),
-        omitted: it.omitted.clone(),
-        table: None,
-    };
-    let sources = Vec::from_iter(streams.iter().map(source));
+    let sources = sources_of(streams, version);
     if asking == Asking::Never || baton_connectors::is_folder(root.name) == Ok(false) {
         return within_limit(&sources, Vec::from_iter(sources.iter().map(|source| pin_as_seen(root, source)))).await;
     }
@@ -85,6 +79,38 @@ pub async fn pin_batches(
             () = await_arrival(root, &sources), if is_unseen => {}
         }
     }
+}
+
+/// Workers that have other contents than this one in a batch of the `streams`, unless most machines have this one's.
+pub async fn holders_of_other_batches(root: DataRoot<'_>, streams: &[InputScope], version: Version) -> Vec<Member> {
+    let (sources, references) = (sources_of(streams, version), References::new(root.inputs, &[]));
+    let votes = hold_votes(root, &references, &sources, list(root, &sources).await).await;
+    let disputed = votes.iter().filter(|vote| vote.tally.winner() != Some(&View::Same));
+    disputed.flat_map(|vote| &vote.dissenters).map(|&member| member.clone()).collect()
+}
+
+fn sources_of(streams: &[InputScope], version: Version) -> Vec<Source> {
+    let source = |it: &InputScope| Source {
+        spec: it.path.as_str().into(),
+        batch: Some(version),
+        omitted: it.omitted.clone(),
+        table: None,
+    };
+    streams.iter().map(source).collect()
+}
+
+async fn hold_votes<'a>(
+    root: DataRoot<'_>,
+    references: &'a References,
+    sources: &[Source],
+    own: Vec<Listing>,
+) -> Vec<Vote<'a>> {
+    let mut votes = Vec::new();
+    for (source, own) in sources.iter().zip(own) {
+        votes.push(Vote::new(root, references, source.clone(), own).await);
+    }
+    vote::hold(root, references, &mut votes).await;
+    votes
 }
 
 fn is_small(listing: &Listing) -> bool {
@@ -117,11 +143,8 @@ async fn confirm_and_pin(
         // If this worker lacks its mount, so may all of its group. Only others can then show that the batch is there.
         preferred = &[];
     }
-    let (references, mut votes) = (References::new(root.inputs, preferred), Vec::new());
-    for (source, own) in sources.iter().zip(own) {
-        votes.push(Vote::new(root, &references, source.clone(), own).await);
-    }
-    vote::hold(root, &references, &mut votes).await;
+    let references = References::new(root.inputs, preferred);
+    let votes = hold_votes(root, &references, sources, own).await;
     if votes.iter().any(|vote| vote.tally.winner().is_none() && !vote.is_early()) {
         sleep(RETRY_GAP).await;
     }

@@ -47,7 +47,7 @@ use crate::{
 };
 
 pub use crate::{
-    batches::{Arrival, Asking, pin_batches},
+    batches::{Arrival, Asking, holders_of_other_batches, pin_batches},
     copies::{SavedCopy, files_of_copy, make_copy},
     inquiry::{Doubt, Verdict, inquire},
     pin::{InputScope, Origin, Surveyed, pin_input, survey_input},

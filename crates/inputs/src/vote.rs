@@ -29,6 +29,8 @@ pub(crate) struct Vote<'a> {
     /// This worker's.
     pub own: Listing,
     pub tally: Tally<'a, View>,
+    /// A worker of each machine that has other contents there.
+    pub dissenters: Vec<&'a Member>,
     /// What `own` holds, once another machine's copy has had to be compared with it.
     own_contents: Option<Result<View, Lack>>,
     /// By machine, the other workers that have answered, with the digests of their listings.
@@ -40,7 +42,7 @@ impl<'a> Vote<'a> {
     pub async fn new(root: DataRoot<'_>, references: &'a References, source: Source, own: Listing) -> Self {
         let mut tally = Tally::new(references.machines.iter().map(String::as_str));
         tally.add(&root.inputs.fleet.me.machine, own.view(root, &source, own.digest).await);
-        Self { source, own, tally, own_contents: None, voters: BTreeMap::new() }
+        Self { source, own, tally, dissenters: Vec::new(), own_contents: None, voters: BTreeMap::new() }
     }
 
     /// The workers that have the winning view, with the digests of their listings. This one is first, if it is one.
@@ -81,6 +83,8 @@ impl<'a> Vote<'a> {
             }
             if self.own_contents.as_ref() == Some(&view) {
                 view = Ok(View::Same);
+            } else {
+                self.dissenters.push(voter);
             }
         }
         self.tally.add(&voter.machine, view);

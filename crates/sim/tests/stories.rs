@@ -525,3 +525,8 @@ fn a_busy_worker_that_was_cut_off_from_another_comes_back() {
 fn a_brief_run_gets_one_machine_that_does_not_drain_and_outlives_it() {
     check("brief_runs", 6, ("brief runs that outlived their only machine", 6));
 }
+
+#[test]
+fn a_coordinator_that_drains_finds_its_successor() {
+    check("drain_amid_a_run", 12, ("runs that a drained coordinator handed over", 7));
+}

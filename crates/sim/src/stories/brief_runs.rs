@@ -85,7 +85,7 @@ async fn play(cluster: &Arc<Cluster>, id: &str, strike: impl FnOnce(MachineId)) 
     in_time(cluster, "a brief run", join(watch, follow)).await.0
 }
 
-fn record(cluster: &Cluster, id: &str) -> Option<RunRecord> {
+pub(super) fn record(cluster: &Cluster, id: &str) -> Option<RunRecord> {
     let entries = &cluster.world.catalog.lock().entries;
     let entry = entries.get(&format!("staged/runs/{id}")).or_else(|| entries.get(&format!("runs/{id}")))?;
     serde_json::from_slice(&entry.value).ok()

@@ -190,6 +190,7 @@ const STORIES: &[(&str, Story)] = &[
     ("old_tag", |cluster, seed| unjoined_worker::with_an_old_tag(cluster, seed).boxed()),
     ("busy_pair", |cluster, seed| busy_pair::story(cluster, seed).boxed()),
     ("brief_runs", |cluster, seed| brief_runs::story(cluster, seed).boxed()),
+    ("drain_amid_a_run", |cluster, seed| drained_coordinator::amid_its_run(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

@@ -32,7 +32,7 @@ pub use self::{
     retries::{READ_PATIENCE, ReadDelay, ReadRetries},
     window::{limit_bucket_reads, share_buckets, spare_the_network},
 };
-use self::{object::Object, refusal::Refusal, silence::Silence, window::Window};
+use self::{object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
 use crate::{
     File, InputError, confine,
@@ -163,14 +163,8 @@ impl Store for Prefix {
     fn stat_objects(&self, files: &[String]) -> Result<Vec<Option<Stat>>> {
         let mut requests = Vec::new();
         for path in files {
-            let (store, key, path) = (self.store()?, self.key(path)?, path.clone());
-            requests.push(async move {
-                match store.head(&key).await {
-                    Ok(object) => stat(&path, object).map(Some),
-                    Err(Error::NotFound { .. }) => Ok(None),
-                    Err(error) => Err(request_error(&path, &error)),
-                }
-            });
+            let (head, path) = (self.request_head(path)?, path.clone());
+            requests.push(async move { head.await?.map(|object| stat(&path, object)).transpose() });
         }
         wait(futures::stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect())
     }
@@ -238,11 +232,21 @@ impl Prefix {
     }
 
     fn head(&self, path: &str) -> Result<Option<ObjectMeta>> {
-        let (store, key) = (self.store()?, self.key(path)?);
-        match wait(async move { store.head(&key).await }) {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => found.map(Some).map_err(|error| request_error(path, &error)),
-        }
+        wait(self.request_head(path)?)
+    }
+
+    fn request_head(&self, path: &str) -> Result<impl Future<Output = Result<Option<ObjectMeta>>> + use<>> {
+        let (store, key, path) = (self.store()?, self.key(path)?, path.to_owned());
+        let retrier = Retrier::new(self.client()?, key.as_ref(), &path);
+        Ok(async move {
+            let attempt = |()| async {
+                match store.head(&key).await {
+                    Err(Error::NotFound { .. }) => Ok(None),
+                    found => found.map(Some).map_err(|error| request_error(&path, &error)),
+                }
+            };
+            retrier.insist(|| async {}, attempt).await
+        })
     }
 
     fn key(&self, path: &str) -> Result<Path> {

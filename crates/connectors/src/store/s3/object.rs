@@ -6,17 +6,12 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use object_store::{
-    Error, GetOptions, ObjectStore,
-    aws::AmazonS3,
-    list::{PaginatedListOptions, PaginatedListStore},
-    path::Path,
-};
+use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
 use super::{
-    Bucket, Pending, ReadRetries, is_absent, request_error,
-    silence::Silence,
+    Bucket, Pending, is_absent, request_error,
+    retries::Retrier,
     wait,
     window::{Permit, Window},
 };
@@ -35,15 +30,14 @@ pub(crate) struct Object {
     windows: Mutex<VecDeque<(u64, Bytes)>>,
 }
 
-pub(super) struct Pin {
+struct Pin {
     store: Arc<AmazonS3>,
-    pub silence: Arc<Silence>,
     window: Arc<Window>,
     /// Stands for the run that has opened it.
     reader: u64,
-    retries: Option<Arc<ReadRetries>>,
-    pub path: String,
+    retrier: Retrier,
     key: Path,
+    path: String,
     bytes: u64,
     /// A table's file has none before it is pinned.
     tag: Option<String>,
@@ -51,20 +45,19 @@ pub(super) struct Pin {
 }
 
 impl Object {
-    pub(super) fn new((store, silence, window): Bucket, key: Path, file: &File) -> Result<Self> {
+    pub(super) fn new(bucket: Bucket, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
             Revision::Object { tag, version } => (Some(tag), version),
             Revision::LoggedObject { tag, .. } => (Some(tag), None),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
-        let reader = baton_host::crash::current_tag();
+        let (store, _, window) = bucket.clone();
         let pin = Pin {
             store,
-            silence,
             window,
-            reader,
-            retries: ReadRetries::of(reader),
+            reader: baton_host::crash::current_tag(),
+            retrier: Retrier::new(bucket, key.as_ref(), &file.path),
             key,
             path: file.path.clone(),
             bytes: file.bytes,
@@ -113,24 +106,11 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        match &self.retries {
-            Some(retries) => retries.insist(&self, range).await,
-            None => self.attempt(self.admit(&range).await, range).await,
-        }
+        let turn = || self.window.admit(self.reader, range.end - range.start);
+        self.retrier.insist(turn, |permit| self.attempt(permit, &range)).await
     }
 
-    pub async fn admit(&self, range: &Range<u64>) -> Permit<'_> {
-        self.window.admit(self.reader, range.end - range.start).await
-    }
-
-    /// Whether the store gives the first name in its folder. No page of a gateway passes for that.
-    pub async fn can_list_beside(&self) -> bool {
-        let folder = self.key.as_ref().trim_end_matches(|it| it != '/');
-        let options = PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), ..Default::default() };
-        self.store.list_paginated(Some(folder), options).await.is_ok()
-    }
-
-    pub async fn attempt(&self, permit: Permit<'_>, range: Range<u64>) -> Result<Bytes> {
+    async fn attempt(&self, permit: Permit<'_>, range: &Range<u64>) -> Result<Bytes> {
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {

@@ -4,21 +4,24 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Range,
+    ops::ControlFlow,
     pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::{maybe_done, select_all};
+use object_store::{
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use super::object::Pin;
+use super::{Bucket, silence::Silence};
 use crate::{InputError, error::Result};
 
 /// A read that has failed for so long ends the epoch after all. Another worker may have a better way to its object.
@@ -69,61 +72,90 @@ impl ReadRetries {
     pub fn delay(&self) -> Option<ReadDelay> {
         self.delays.lock().iter().find_map(|note| note.upgrade()?.lock().clone())
     }
+}
 
-    pub(super) fn of(tag: u64) -> Option<Arc<Self>> {
-        RUNS.lock().get(&tag)?.upgrade().filter(|retries| !*retries.is_over.borrow())
+/// Makes the requests for one object, on behalf of the run that this thread is working for, if any.
+pub(super) struct Retrier {
+    store: Arc<AmazonS3>,
+    silence: Arc<Silence>,
+    /// What a probe lists.
+    folder: String,
+    path: String,
+    retries: Option<Arc<ReadRetries>>,
+}
+
+impl Retrier {
+    pub fn new((store, silence, _): Bucket, key: &str, path: &str) -> Self {
+        let retries = RUNS.lock().get(&baton_host::crash::current_tag()).and_then(Weak::upgrade);
+        let retries = retries.filter(|retries| !*retries.is_over.borrow());
+        Self { store, silence, folder: key.trim_end_matches(|it| it != '/').into(), path: path.into(), retries }
     }
 
-    pub(super) async fn insist(&self, object: &Pin, range: Range<u64>) -> Result<Bytes> {
-        let mut is_over = self.is_over.subscribe();
-        tokio::select! {
-            biased;
-            outcome = self.repeat(object, range) => outcome,
-            _ = is_over.wait_for(|is_over| *is_over) => Err(InputError::unsettled(&object.path, "its epoch is over")),
-        }
-    }
-
-    async fn repeat(&self, object: &Pin, range: Range<u64>) -> Result<Bytes> {
-        let (mut began, own_note) = (None, Arc::new(DelayNote::default()));
+    /// Each `attempt` first waits for its `turn`.
+    pub async fn insist<P, T, W, A>(&self, turn: impl Fn() -> W, attempt: impl Fn(P) -> A) -> Result<T>
+    where
+        W: Future<Output = P>,
+        A: Future<Output = Result<T>>,
+    {
+        let Some(retries) = &self.retries else { return attempt(turn().await).await };
+        let (mut is_over, mut began, own_note) = (retries.is_over.subscribe(), None, Arc::new(DelayNote::default()));
         let note = |delay| {
             if own_note.lock().replace(delay).is_none() {
-                let mut delays = self.delays.lock();
+                let mut delays = retries.delays.lock();
                 delays.retain(|other| other.strong_count() > 0);
                 delays.push(Arc::downgrade(&own_note));
             }
         };
-        loop {
-            let mut attempt = pin!(object.attempt(object.admit(&range).await, range.clone()));
-            let began = *began.get_or_insert_with(Instant::now);
-            let mut probing = pin!(maybe_done(is_served(object)));
-            let outcome = match timeout(OVERDUE, &mut attempt).await {
-                Ok(outcome) => outcome,
-                Err(_) => {
-                    note(ReadDelay::Overdue(object.path.clone()));
-                    tokio::select! {
-                        outcome = &mut attempt => outcome,
-                        () = &mut probing => attempt.await,
-                    }
+        let repeat = async {
+            loop {
+                let attempt = attempt(turn().await);
+                let began = *began.get_or_insert_with(Instant::now);
+                match self.try_once(attempt, &note).await {
+                    ControlFlow::Break(outcome) => return outcome,
+                    ControlFlow::Continue(error) if began.elapsed() >= READ_PATIENCE => return Err(error),
+                    ControlFlow::Continue(_) => sleep(RETRY_GAP).await,
                 }
-            };
-            let Err(error @ InputError::Io { transient: true, .. }) = outcome else { return outcome };
-            note(ReadDelay::Failed(error.clone()));
-            probing.as_mut().await;
-            if probing.take_output() != Some(true) || began.elapsed() >= READ_PATIENCE {
-                return Err(error);
             }
-            sleep(RETRY_GAP).await;
+        };
+        tokio::select! {
+            biased;
+            outcome = repeat => outcome,
+            _ = is_over.wait_for(|is_over| *is_over) => Err(InputError::unsettled(&self.path, "its epoch is over")),
         }
     }
-}
 
-async fn is_served(object: &Pin) -> bool {
-    let probe = |number| {
-        Box::pin(async move {
+    /// Continues if the error may pass, and the store serves this worker otherwise.
+    async fn try_once<T>(
+        &self,
+        attempt: impl Future<Output = Result<T>>,
+        note: impl Fn(ReadDelay),
+    ) -> ControlFlow<Result<T>, InputError> {
+        let (mut attempt, mut probing) = (pin!(attempt), pin!(maybe_done(self.is_served())));
+        let outcome = match timeout(OVERDUE, &mut attempt).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                note(ReadDelay::Overdue(self.path.clone()));
+                tokio::select! {
+                    outcome = &mut attempt => outcome,
+                    () = &mut probing => attempt.await,
+                }
+            }
+        };
+        let Err(error @ InputError::Io { transient: true, .. }) = outcome else { return ControlFlow::Break(outcome) };
+        note(ReadDelay::Failed(error.clone()));
+        probing.as_mut().await;
+        if probing.take_output() == Some(true) { ControlFlow::Continue(error) } else { ControlFlow::Break(Err(error)) }
+    }
+
+    /// Whether the store gives the first name in the folder. No page of a gateway passes for that.
+    async fn is_served(&self) -> bool {
+        let probe = async |number| {
             sleep(PROBE_GAP * number).await;
-            object.can_list_beside().await
-        })
-    };
-    let first = timeout(OVERDUE, select_all((0..PROBES).map(probe))).await;
-    first.inspect_err(|_| object.silence.note_cut_off()).is_ok_and(|(is_served, ..)| is_served)
+            let options = PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), ..Default::default() };
+            self.store.list_paginated(Some(&self.folder), options).await.is_ok()
+        };
+        let probes = Vec::from_iter((0..PROBES).map(|number| Box::pin(probe(number))));
+        let first = timeout(OVERDUE, select_all(probes)).await;
+        first.inspect_err(|_| self.silence.note_cut_off()).is_ok_and(|(is_served, ..)| is_served)
+    }
 }
