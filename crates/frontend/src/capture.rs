@@ -9,8 +9,10 @@ use arrow::{
 use async_trait::async_trait;
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
+    Version,
     access::{Clearance, Sources},
     delivery::{is_written_by_runs, variable},
+    record::RunRecord,
     view::{Read, Refusal},
 };
 use baton_submission::Captor;
@@ -76,6 +78,27 @@ impl Worker {
         Err(if is_known { Refusal::Unavailable(lack) } else { Refusal::Invalid(lack) })
     }
 
+    /// Those that a run's inputs pass on to this `table` of its output, which has these `columns`.
+    async fn doubts_of(
+        &self,
+        record: &RunRecord,
+        version: Version,
+        table: &str,
+        columns: &Schema,
+    ) -> Result<Vec<Doubt>, Refusal> {
+        let submission = self.parts.coordinator.submission_at(record, version).await.map_err(Refusal::Unavailable)?;
+        if submission.definition.inputs.iter().all(|input| input.doubts.is_empty()) {
+            return Ok(Vec::new());
+        }
+        let graph = match self.graph_of(&submission).await {
+            // What an earlier release has saved stays readable, though its workflow is refused.
+            Err(Refusal::Invalid(_)) => return Ok(Vec::new()),
+            graph => graph?,
+        };
+        let doubts = graph.doubts.get(table).into_iter().flatten().zip(columns.fields());
+        Ok(doubts.filter_map(|(doubt, column)| doubt.as_ref()?.passed_on(&record.run.id, column.name())).collect())
+    }
+
     async fn add_rows(&self, mut capture: Capture, rows: Decode) -> Result<Capture, Refusal> {
         self.compute(move || capture.push(&rows().map_err(Refusal::Invalid)?).map(|()| capture).map_err(invalid))
             .await?
@@ -105,9 +128,7 @@ impl Captor for Capturing<'_> {
             Some(Service::Postgres(table)) => {
                 self.of_database(spec, table).await.map(|(rows, doubts)| (rows, None, doubts))?
             }
-            Some(Service::Run { id, table }) => {
-                self.of_run(spec, id, table, sources).await.map(|(rows, version)| (rows, version, Vec::new()))?
-            }
+            Some(Service::Run { id, table }) => self.of_run(spec, id, table, sources).await?,
             Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
         };
         let mut captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
@@ -155,7 +176,7 @@ impl Capturing<'_> {
         id: &str,
         table: &str,
         sources: &mut Sources,
-    ) -> Result<(Capture, Option<TableVersion>), Refusal> {
+    ) -> Result<(Capture, Option<TableVersion>, Vec<Doubt>), Refusal> {
         let (worker, is_sink) = (self.worker, table.starts_with("sinks/"));
         let page = worker.read(id, Read { from: spec.version, sinks: is_sink, wait_ms: 0 }).await?;
         let entry = worker.parts.registry.get(id).await.map_err(unavailable)?;
@@ -186,7 +207,8 @@ impl Capturing<'_> {
             capture =
                 worker.add_rows(capture, Box::new(move || decode_table(&rows).map_err(|it| it.to_string()))).await?;
         }
-        Ok((capture, Some(TableVersion { format: "run".into(), id: uid.clone(), version: saved.version })))
+        let doubts = worker.doubts_of(record, saved.version, table, &schema).await?;
+        Ok((capture, Some(TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }), doubts))
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Columns are positions. A step that several queries read is one node with several readers.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
+use baton_types::Doubt;
 use datafusion_common::ScalarValue;
 use datafusion_expr::WindowFrame;
 
@@ -38,6 +39,8 @@ pub struct Graph {
     pub sinks: Vec<Sink>,
     /// One boolean column, over [`Relation::State`] only.
     pub until: Option<NodeId>,
+    /// For `sinks/NAME` and `state/NAME`, by column: the doubt of the input that it has its values from.
+    pub doubts: BTreeMap<String, Vec<Option<Arc<Doubt>>>>,
     /// Reads the predicates of rule sets.
     pub predicates: Arc<dyn PredicateParser>,
 }

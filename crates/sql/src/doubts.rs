@@ -4,7 +4,7 @@
 //! converts them or takes them apart, so a workflow that does that, or only passes the column on, is not stopped.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -32,6 +32,8 @@ pub struct Tracker {
     origin: Arc<str>,
     /// Whether some column may yet get a doubt.
     is_spreading: bool,
+    /// See [`Graph::doubts`].
+    pub of_output: BTreeMap<String, Doubts>,
 }
 
 impl Tracker {
@@ -66,7 +68,7 @@ impl Tracker {
                 let doubts = any_of(&known, table.update.into_iter().chain([table.start]));
                 table.key.iter().for_each(|&key| tracker.note(&doubts[key], Comparison::Grouping));
             }
-            for sink in sinks {
+            for sink in &*sinks {
                 tracker.origin = format!("sink `{}`", sink.name).into();
                 // The further columns only break ties.
                 let keys = if sink.order_by.is_empty() { &[0] } else { &sink.order_by[..] };
@@ -74,7 +76,9 @@ impl Tracker {
                 let doubts = doubts.filter(|doubt| !(sink.order_by.is_empty() && is_certain(doubt)));
                 doubts.for_each(|doubt| tracker.note(doubt, Comparison::Order));
             }
-            return tracker;
+            let state = state.iter().map(|it| (format!("state/{}", it.name), any_of(&known, [it.start, it.next])));
+            let sinks = sinks.iter().map(|it| (format!("sinks/{}", it.name), known[it.from].clone()));
+            return Self { of_output: state.chain(sinks).collect(), ..tracker };
         }
     }
 
@@ -127,6 +131,7 @@ impl Tracker {
                 for (left_key, right_key) in &mut join.keys {
                     let one = self.compared(left_key, &known[*left], Comparison::Equality);
                     let other = self.compared(right_key, &known[*right], Comparison::Equality);
+                    self.unpad([&one, &other], [left_key, right_key]);
                     self.paired((left_key, one), (right_key, other));
                 }
                 join.condition.iter_mut().for_each(|condition| _ = self.expr(condition, &columns));
@@ -213,6 +218,17 @@ impl Tracker {
         self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
     }
 
+    /// The sides of a comparison with a `char(n)` lose their trailing spaces, which do not count in PostgreSQL either.
+    fn unpad<const N: usize>(&self, doubts: [&Option<Arc<Doubt>>; N], sides: [&mut Expr; N]) -> bool {
+        let is_padded = doubts.into_iter().flatten().any(|it| it.suspicion == Suspicion::Padded)
+            && sides.iter().all(|side| side.data_type == DataType::Utf8)
+            && !self.is_spreading;
+        for side in sides.into_iter().filter(|_| is_padded) {
+            side.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![side.clone()]);
+        }
+        is_padded
+    }
+
     fn check_spelling(&mut self, doubt: &Option<Arc<Doubt>>, constants: &[ScalarValue]) {
         let is_missed =
             |doubt: &Arc<Doubt>| constants.iter().filter_map(|it| it.try_as_str()?).any(|it| doubt.is_misspelt(it));
@@ -220,17 +236,17 @@ impl Tracker {
     }
 
     /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
-    fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) {
+    fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) -> Option<Arc<Doubt>> {
         if matches!(expr.kind, ExprKind::Cast(_)) {
-            self.operand(expr, columns, None);
-            return;
+            return self.operand(expr, columns, None);
         }
         let doubt = self.expr(expr, columns);
         self.check_spelling(&doubt, constants);
         if is_certain(&doubt) {
             self.note(&doubt, Comparison::Equality);
         }
-        self.examine(doubt);
+        self.examine(doubt.clone());
+        doubt
     }
 
     fn examine(&mut self, doubt: Option<Arc<Doubt>>) {
@@ -256,8 +272,9 @@ impl Tracker {
                 let comparison = match operator {
                     Lt | LtEq | Gt | GtEq => Some(Comparison::Order),
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom if is_safe(left) || is_safe(right) => {
-                        self.matched(left, columns, constant(right));
-                        self.matched(right, columns, constant(left));
+                        let one = self.matched(left, columns, constant(right));
+                        let other = self.matched(right, columns, constant(left));
+                        self.unpad([&one, &other], [left, right]);
                         return None;
                     }
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
@@ -266,12 +283,21 @@ impl Tracker {
                 let (one, other) = (self.operand(left, columns, comparison), self.operand(right, columns, comparison));
                 self.check_spelling(&one, constant(right));
                 self.check_spelling(&other, constant(left));
+                if comparison.is_some() {
+                    self.unpad([&one, &other], [left, right]);
+                }
                 self.paired((left, one), (right, other));
             }
-            ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns, list),
             ExprKind::InList(value, list) => {
-                let doubt = self.operand(value, columns, Some(Comparison::Equality));
+                let doubt = match list.iter().all(has_one_spelling) {
+                    true => self.matched(value, columns, list),
+                    false => self.operand(value, columns, Some(Comparison::Equality)),
+                };
                 self.check_spelling(&doubt, list);
+                if self.unpad([&doubt], [value]) {
+                    let trimmed = |it: &ScalarValue| Some(it.try_as_str()??.trim_end_matches(' ').to_owned());
+                    *list = list.iter().map(|it| ScalarValue::Utf8(trimmed(it))).collect();
+                }
             }
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
@@ -282,6 +308,7 @@ impl Tracker {
                 if let ("nullif" | "array_has" | "array_position", [left, right, ..]) =
                     (function.name(), &mut arguments[..])
                 {
+                    self.unpad([&doubts[0], &doubts[1]], [left, right]);
                     self.paired((left, doubts[0].clone()), (right, doubts[1].clone()));
                 }
                 let doubt = doubts.into_iter().max_by_key(gravity)?;
@@ -291,8 +318,11 @@ impl Tracker {
                 {
                     self.note(&doubt, Comparison::Order);
                 }
-                // What a function of texts makes of an address or a `uuid` is a text in the database too.
-                let is_text = |it: &Doubt| it.has_spellings() && !matches!(function.name(), "nullif" | "make_array");
+                // What a function of texts makes of an address, a `uuid` or a `char(n)` is a text in the database too.
+                let is_text = |it: &Doubt| {
+                    (it.has_spellings() || (it.suspicion, it.refused) == (Suspicion::Padded, None))
+                        && !matches!(function.name(), "nullif" | "make_array")
+                };
                 return doubt.filter(|it| KEEPING_FUNCTIONS.contains(&function.name()) && !is_text(it));
             }
             ExprKind::Rules(call) => {

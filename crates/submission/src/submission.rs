@@ -20,7 +20,7 @@ use baton_protocol::{
 };
 use baton_sandbox::Supervisor;
 use baton_sql::{EDITION, Edition, InputFacts, InputPath, Workflow};
-use baton_types::Service;
+use baton_types::{Service, Suspicion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -349,6 +349,10 @@ impl Submission {
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         definition.edition = edition;
         basis.iter().for_each(|basis| basis.shape(&mut definition));
+        // The workers of edition 2 cannot decode the one, and would refuse more for the other.
+        for input in definition.inputs.iter_mut().filter(|_| definition.edition < 3) {
+            input.doubts.retain(|doubt| doubt.suspicion != Suspicion::Padded && !doubt.is_passed_on());
+        }
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         let mut reaches = Reach::of_inputs(&summary);
         for params in other_params {

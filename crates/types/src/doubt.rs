@@ -4,6 +4,9 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
+/// Between a [`Doubt::file`] and the run that has read it. A doubt is in messages, whose form is fixed.
+const OF_RUN: &str = "` of the run `";
+
 /// Why a column's type is in doubt. That stops only a workflow whose answer the type could change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Doubt {
@@ -45,6 +48,8 @@ pub enum Suspicion {
     Networks,
     /// The same for `macaddr`.
     Macs,
+    /// It has a database's `char(n)` without the padding. Trailing spaces do not count in what that is compared with.
+    Padded,
 }
 
 /// The ways in which a query may compare a column's values.
@@ -66,11 +71,25 @@ impl Doubt {
         // Whoever asks which number is greater does not take them for codes.
         self.refused.is_some_and(|first| first <= comparison)
             && (self.suspicion != Suspicion::Codes || comparison <= Comparison::Equality)
+            // The other run may have left the odd values out.
+            && !(comparison == Comparison::Conversion && self.is_passed_on())
+    }
+
+    /// The doubt about a `column` of this `run`'s output that has these values. A row of totals was that run's to deal with.
+    pub fn passed_on(&self, run: &str, column: &str) -> Option<Self> {
+        let is_named = self.is_certain() || self.is_passed_on();
+        let file = if is_named { self.file.clone() } else { format!("{}{OF_RUN}{run}", self.file) };
+        (self.suspicion != Suspicion::Totals).then(|| Self { column: column.into(), file, ..self.clone() })
+    }
+
+    /// Whether it is about a file that another run has read.
+    pub fn is_passed_on(&self) -> bool {
+        self.file.contains(OF_RUN)
     }
 
     /// Whether it comes from a database's type, and not from a guess.
     pub fn is_certain(&self) -> bool {
-        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless) || self.has_spellings()
+        matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Padded) || self.has_spellings()
     }
 
     /// Whether the database takes several texts for one of its values.
@@ -135,7 +154,8 @@ impl Doubt {
             | Suspicion::Uuids
             | Suspicion::Hosts
             | Suspicion::Networks
-            | Suspicion::Macs => {
+            | Suspicion::Macs
+            | Suspicion::Padded => {
                 format!("`{column}` is read as text, which does not compare as its type {file} does in PostgreSQL")
             }
         }
@@ -159,8 +179,11 @@ impl Doubt {
                     self.column
                 );
             }
-            (Suspicion::OwnOrder | Suspicion::Caseless, _) => {
+            (Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Padded, _) => {
                 return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
+            }
+            _ if self.is_passed_on() => {
+                return "CAST it, or declare its type under `columns` in that run's workflow".into();
             }
             (Suspicion::Codes, _) | (Suspicion::NoValue, None) => number,
             (Suspicion::NoValue, Some((_, option))) => format!("{number} and {option}"),

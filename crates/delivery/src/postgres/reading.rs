@@ -183,6 +183,7 @@ fn scale_of(data_type: &DataType) -> Option<i32> {
 fn doubt_about(column: &Row) -> Option<Doubt> {
     let [name, written, base] = [0, 3, 5].map(|place| column.get::<_, &str>(place));
     let (suspicion, refused) = columns::unlike_text(base).or(match column.get(8) {
+        own @ (None | Some(true)) if base == "bpchar" => Some((Suspicion::Padded, own.and(Some(Comparison::Order)))),
         Some(true) => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
         Some(false) => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
         None => None,

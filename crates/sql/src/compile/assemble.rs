@@ -42,6 +42,7 @@ impl Compiler<'_> {
             carried: carried.into_iter().collect::<Option<_>>()?,
             sinks: sinks.into_iter().collect::<Option<_>>()?,
             until,
+            doubts: Default::default(),
             predicates: Arc::new(Predicates(self.declared.clone())),
         })
     }

@@ -33,7 +33,9 @@ impl Compiler<'_> {
         for sink in &self.sections.sinks {
             self.sources.insert(format!("sink `{}`", sink.name.value), sink.from.clone());
         }
-        let mut errors = Tracker::through(graph, &Vec::from_iter(by_column)).errors();
+        let mut tracker = Tracker::through(graph, &Vec::from_iter(by_column));
+        graph.doubts = std::mem::take(&mut tracker.of_output);
+        let mut errors = tracker.errors();
         errors.extend(self.doubted_rules(graph));
         let inputs = self.sections.tables.iter().filter(|table| table.kind.is_input());
         for ((input, facts), texts) in inputs.zip(facts).zip(texts) {

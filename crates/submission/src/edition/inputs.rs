@@ -16,7 +16,8 @@ pub(super) fn admit(
 ) -> Result<(), Changed> {
     admit_options(edition, input, pinned)?;
     // Edition 1 gave a host a mask.
-    for host in pinned.doubts.iter().filter(|doubt| doubt.suspicion == Suspicion::Hosts) {
+    let is_database = matches!(input.spec.service, Some(Service::Postgres(_)));
+    for host in pinned.doubts.iter().filter(|doubt| is_database && doubt.suspicion == Suspicion::Hosts) {
         if pinned.schema().index_of(&host.column).is_ok_and(&is_read) {
             edition.admit(2, format_args!("the `inet` column `{}` of `{}`", host.column, input.name))?;
         }
