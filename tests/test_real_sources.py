@@ -85,6 +85,47 @@ def test_a_run_pauses_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_pat
         assert wait_for("a delivery", lambda: database.query("SELECT n FROM copy")) == [(1,)]
 
 
+WITHOUT_GROUPS = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-closed-run-went-on-delivering.md")
+
+
+@pytest.mark.parametrize("way", ["stream", "refresh", pytest.param("earlier", marks=WITHOUT_GROUPS)])
+def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request, monkeypatch):
+    def delivering(database):
+        return SecuredCluster(
+            tmp_path, 2, BATON_POSTGRES_CLAIMS=database.for_secured("claims")["BATON_POSTGRES_CLAIMS"]
+        )
+
+    if way == "earlier":
+        monkeypatch.setitem(baton.__kwdefaults__, "binary", request.getfixturevalue("earlier"))
+    with Postgres() as database, delivering(database) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        for stream in "open/siu", "open/ticks":
+            insider.batch(1, {"name": ["Joe"]}, stream)
+        hers = insider.submit(reading("siu/{iteration}/", **table("hers")))
+        insider.cluster.wait_for_version(hers, 1)
+        source = "siu/{iteration}/" if way == "stream" else {"run": hers, "table": "sinks/out", "refresh": 1}
+        workflow = reading(source, "SELECT name FROM t", **table("his"))
+        workflow["inputs"]["ticks"] = "ticks/{iteration}/"
+        his = outsider.submit(workflow)
+        insider.cluster.wait_for_status(his, "a delivery", lambda it: it["deliveries"][0]["version"] == 1)
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
+        cluster.up()
+        insider, _ = people(cluster, tmp_path)
+        insider.batch(2, {"name": ["Eve"]}, "open/siu")
+        insider.cluster.command("status", hers, "--follow")
+        insider.batch(2, {"name": ["Joe"]}, "open/ticks")
+
+        def has_settled():
+            [delivery] = insider.cluster.status(his)["deliveries"]
+            return delivery["version"] == 2 or REFUSED in (delivery["reason"] or "")
+
+        wait_for("the delivery to end", has_settled)
+        assert database.query("SELECT name FROM hers ORDER BY _version") == [("Joe",), ("Eve",)]
+        assert database.query("SELECT name FROM his") == [("Joe",)]
+
+
 def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):
     with IcebergCatalog(tmp_path) as server:
         address = server.create_warehouse()
@@ -143,7 +184,6 @@ def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(tmp
         assert outsider.column(outsider.finish(reading("t", "SELECT * FROM t WHERE day = 60")), "n") == [60]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-linked-log.md")
 @pytest.mark.parametrize(("linked", "rows"), [("t/_delta_log", 2), ("t", 0)], ids=["log", "empty"])
 def test_a_run_is_restricted_with_the_place_of_its_tables_log(linked, rows, tmp_path):
     (tmp_path / "data/siu").mkdir(parents=True)

@@ -1,16 +1,16 @@
-# A linked log, or an empty table, escapes a later restriction
+# A linked log, or an empty table, escaped a later restriction
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** the review of the fix for S4.
 
 **How it showed.** A Delta table's `_delta_log`, or an empty Delta table, was a link into a folder that was later restricted. An outsider could not
 submit the workflow again, but still read the run.
 
-**Cause.** `Cleared::add` notes only the real places of data files.
+**Cause.** Only the real places of data files were noted.
 
-**Fix.** None was tried. The survey would have to give the real place of the log too.
+**Fix.** The places of a table's folder and of its log are among the run's sources too, as the worker that takes the submission sees them.
 
-**Test.** `tests/test_real_sources.py::test_a_run_is_restricted_with_the_place_of_its_tables_log`, a strict xfail.
+**Test.** `tests/test_real_sources.py::test_a_run_is_restricted_with_the_place_of_its_tables_log`.
 
-**Cost.** Such a run goes on showing the columns and partition values that came from the log.
+**Cost.** A few system calls for each table.

@@ -202,11 +202,12 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         {
             tokio::spawn(worker.clone().check_ahead(request));
         }
+        let delivering = worker.for_delivery(&restrictions);
         let guard = match credentials {
             Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),
             None => None,
         };
-        baton_delivery::start(&worker, &catalog, connections);
+        baton_delivery::start(&delivering, &catalog, connections);
         let mut terminate = signal(SignalKind::terminate())?;
         let stop = async {
             terminate.recv().await;

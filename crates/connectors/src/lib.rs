@@ -54,7 +54,7 @@ pub use mapping::ColumnMapping;
 pub use probe::Probe;
 pub use prune::prune;
 pub use reader::{Reader, read, read_pruned};
-pub use root::{answers, is_bucket, is_folder, needs_confirmation, poll_gap, resolve_root};
+pub use root::{answers, is_bucket, is_folder, needs_confirmation, places_of_table, poll_gap, resolve_root};
 pub use snapshot::{
     Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,
     omissible_columns, pin, preview, shown_digest, survey,

@@ -10,6 +10,15 @@ pub fn is_folder(root: &str) -> Result<bool, InputError> {
     Ok(source::open(root)?.store().is_some_and(|store| !store.is_remote()))
 }
 
+/// Where links lead the table at `path`, and its log.
+pub fn places_of_table(root: &str, path: &str) -> Result<Vec<String>, InputError> {
+    let source = source::open(root)?;
+    let Some(store) = source.store() else { return Ok(Vec::new()) };
+    let table = inside(path)?;
+    let parts = [source::join(&table, source::delta::LOG), source::join(&table, "metadata"), table];
+    Ok(store.real_places(path, &parts.map(|part| crate::File::logged(part, 0, false)))?.into_iter().flatten().collect())
+}
+
 /// Whether one machine's listing of an input may be wrong, so that others must confirm it.
 pub fn needs_confirmation(root: &str, spec: &InputSpec) -> bool {
     spec.service.is_none() && is_folder(root) == Ok(true)

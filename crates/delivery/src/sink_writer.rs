@@ -47,6 +47,8 @@ const LASTING: Duration = Duration::from_secs(2);
 const ECHO_GAP: Duration = Duration::from_secs(2);
 /// For a client's question, with its wait for the session. The client itself waits for longer.
 const QUESTION_TIME: Duration = Duration::from_secs(20);
+const RESTRICTED: &str = "the run reads data that is restricted to groups that its submitter was not in. Someone who is can \
+                          fork it with `--deliver`";
 
 pub struct SinkWriter {
     pub worker: Worker,
@@ -252,8 +254,14 @@ impl SinkWriter {
         }
         let delivered = found.progress.version;
         let wanted = Wanted::Page(delivered + 1);
-        let page = match self.read(run, &wanted, self.worker.read(&run.id, page_from(delivered + 1))).await {
-            Ok(page) if page.status.uid == run.uid => page,
+        // The rights come second, so that they cover all of the page.
+        let reading = async {
+            let page = self.worker.read(&run.id, page_from(delivered + 1)).await?;
+            Ok((page, self.worker.may_deliver(&run.id, &run.uid).await?))
+        };
+        let page = match self.read(run, &wanted, reading).await {
+            Ok((_, false)) => return Err(RetryableFailure::Other(RESTRICTED.into())),
+            Ok((page, true)) if page.status.uid == run.uid => page,
             // The run is deleted, and its id may be another's by now.
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, Sent::Nothing)),
             Err(refusal) => return Err(RetryableFailure::unread(refusal, wanted)),

@@ -1,7 +1,7 @@
 //! Revoked tokens and restricted data. The cluster keeps both, as safely as a run's record.
 
 use baton_protocol::{
-    access::{Restrictions, Revocations},
+    access::{Clearance, Restrictions, Revocations},
     view::Refusal,
 };
 
@@ -41,6 +41,26 @@ impl Worker {
     /// See [`Membership::restrictions_of_others`](baton_cluster::Membership::restrictions_of_others).
     pub async fn restrictions_of_others(&self, own: &Restrictions) -> Result<Vec<(String, Restrictions)>, Refusal> {
         self.parts.membership.restrictions_of_others(own).await.map_err(unavailable)
+    }
+
+    /// The same worker, for [`Worker::may_deliver`]. It was started with these restrictions.
+    pub fn for_delivery(&self, own: &Restrictions) -> Self {
+        Self { clearance: Clearance { restrictions: own.clone().into(), groups: None }, ..self.clone() }
+    }
+
+    /// Whether those who submitted this run may read all that it has saved. A restriction may have come since, and a refresh or
+    /// a batch may have led into one.
+    pub async fn may_deliver(&self, id: &str, uid: &str) -> Result<bool, Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut Some(uid.into())).await?;
+        let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let Some(groups) = submission.groups.as_deref() else { return Ok(true) };
+        let mut all = Restrictions::clone(&self.clearance.restrictions);
+        for (_, theirs) in self.restrictions_of_others(&self.clearance.restrictions).await? {
+            all.add(&theirs);
+        }
+        let clearance = Clearance { restrictions: all.into(), groups: Some(groups.into()) };
+        Ok(clearance.meets_all(&record.facts.sources, &record.real_places))
     }
 
     /// See [`baton_connectors::guard_links_into`].

@@ -130,11 +130,15 @@ impl Clearance {
             let mut known = data.iter().chain(connections);
             known.find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
         };
-        self.groups.is_none()
-            || (sources.restricted_by.iter().all(is_known_and_met)
-                && data.iter().all(|it| self.meets(it) || !it.applies_to(sources))
-                && real_places.iter().chain(sources.inherited.iter()).all(|place| self.may_read_at(place))
-                && sources.connections.iter().all(|name| self.check_connection(name).is_ok()))
+        (self.groups.is_none() || sources.restricted_by.iter().all(is_known_and_met))
+            && self.meets_all(sources, real_places)
+    }
+
+    /// Whether the client meets every restriction that these sources now fall under.
+    pub fn meets_all(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
+        self.restrictions.data.iter().all(|it| self.meets(it) || !it.applies_to(sources))
+            && real_places.iter().chain(sources.inherited.iter()).all(|place| self.may_read_at(place))
+            && sources.connections.iter().all(|name| self.check_connection(name).is_ok())
     }
 
     /// Whether there is data that the client may not read.

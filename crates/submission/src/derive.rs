@@ -115,6 +115,7 @@ impl Basis<'_> {
             footprint_bytes: _,
             columns: _,
             tables: _,
+            groups: _,
             nonce: _,
         } = self.parent;
         for (input, old) in derived.inputs.iter_mut().zip(inherited) {

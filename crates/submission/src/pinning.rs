@@ -58,7 +58,11 @@ pub(crate) async fn survey(
     while let Some(surveyed) = surveys.next().await {
         if let Ok((snapshot, scope, origin)) = &surveyed {
             cleared.add(&paths[snapshots.len()], snapshot)?;
-            room.take(&paths[snapshots.len()], snapshot)?;
+            let at = snapshots.len();
+            if snapshot.table.is_some() && paths[at].spec.service.is_none() && inherited(at).is_none() {
+                cleared.add_log(root, &paths[at]).await?;
+            }
+            room.take(&paths[at], snapshot)?;
             scopes.push((scope.clone(), *origin));
         }
         snapshots.push(surveyed.map(|(snapshot, ..)| snapshot));

@@ -56,6 +56,14 @@ impl Cleared {
         self.clearance.add_places(&mut self.sources, &input.name, &places.iter().map(String::as_str).collect()).map(Ok)
     }
 
+    /// A table's columns and partitions come from its log, wherever its files are.
+    pub async fn add_log(&mut self, root: DataRoot<'_>, input: &InputPath) -> Result<(), Refusal> {
+        let path = input.spec.path.clone();
+        let places = root.with(move |root| baton_connectors::places_of_table(root, &path)).await;
+        let places = places.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        self.clearance.add_places(&mut self.sources, &input.name, &places.iter().map(String::as_str).collect())
+    }
+
     /// Every snapshot passes here before anything is made of it. Files count that are pruned, as their names and statistics show.
     pub fn add(&mut self, input: &InputPath, snapshot: &Snapshot) -> Result<(), Refusal> {
         let places = match &input.spec.service {

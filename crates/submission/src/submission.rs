@@ -122,6 +122,9 @@ pub struct Submission {
     /// The version for which some of its inputs were fixed anew, unless it is the run's first submission.
     #[serde(default)]
     pub refreshed_for: Option<Version>,
+    /// The groups of the client that made it, if restrictions bind that. The run delivers only what they may read.
+    #[serde(default)]
+    pub groups: Option<Vec<String>>,
     /// Makes the digest of each submission its own.
     pub(crate) nonce: u64,
 }
@@ -337,6 +340,7 @@ impl Submission {
             captor.announce(&input.spec, parent.and_then(|parent| parent.inputs.get(at)));
         }
         let edition = captor.edition().await?;
+        let groups = captor.clearance().groups.as_deref().map(Vec::from);
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
         // A fork is a new run, so what it reads anew gets the types that it has today.
@@ -378,6 +382,7 @@ impl Submission {
             tables,
             inheritance,
             refreshed_for: None,
+            groups,
             nonce,
         };
         basis.iter().for_each(|basis| basis.finish(&mut submission, &inherited));
