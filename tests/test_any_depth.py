@@ -126,7 +126,7 @@ EVENING = "(TIMESTAMP '2024-11-03 23:30' + id * INTERVAL '1 hour') AT TIME ZONE 
         ("extract(epoch FROM at - day) / 3600.0", 24.5),
         ("extract(epoch FROM DATE '2024-11-03' - at) / 3600.0", -24.5),
         ("CAST(coalesce(at, TIMESTAMPTZ '2024-01-01 00:00-05') AS DATE)", date(2024, 11, 3)),
-        ("CAST(CASE WHEN at IS NULL THEN '2024-01-01 00:00-05'::TIMESTAMPTZ ELSE at END AS DATE)", date(2024, 11, 3)),
+        ("CAST(CASE WHEN at > day THEN at ELSE '2024-01-01 00:00-05'::TIMESTAMPTZ END AS DATE)", date(2024, 11, 3)),
     ],
 )
 def test_a_time_keeps_its_zone_on_the_day_that_the_clocks_go_back(rows, item, value):

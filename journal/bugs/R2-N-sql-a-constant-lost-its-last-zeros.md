@@ -10,4 +10,4 @@
 
 **Test.** `test_the_last_zeros_of_a_constant_give_a_state_its_places` in `tests/test_any_depth.py`, and `tests/peers/expressions/numbers.sql`.
 
-**Cost.** Such a result has more places. A run of an earlier release that may have it is paused.
+**Cost.** Such a result has more places. As in both peers, `GROUP BY x * 0.5` does not cover `x * 0.50`. A run of an earlier release that may have it is paused.

@@ -66,8 +66,16 @@ fn ordinary_sql_goes_on() {
 #[test]
 fn ordinary_sql_over_decimals_goes_on() {
     let same = "coalesce(m, 0.00); m * 1.15; m > (SELECT max(m) * 0.5 FROM t); nullif(m, 0); m IN (0.50, 1.5); \
-        (closed - opened) * 2; x * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3";
+        (closed - opened) * 2; x * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3; \
+        (id, m) IN (SELECT id, max(m) FROM t GROUP BY id)";
     assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !goes_on(2, &selecting(item)))), [""; 0]);
+}
+
+#[test]
+fn fields_that_meet_in_another_type_pause_a_run() {
+    for item in ["(x, 1) IN (SELECT m, 1 FROM t)", "(0.7, 1) IN (SELECT f, 1 FROM t)", "{a: m} = {a: x}"] {
+        assert_eq!([2, 3].map(|edition| goes_on(edition, &selecting(item))), [false, true], "{item}");
+    }
 }
 
 #[test]

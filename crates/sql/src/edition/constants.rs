@@ -18,6 +18,18 @@ pub fn admit_expr(edition: Edition, facts: Facts, expr: &Expr, is_compared: bool
             "a TIMESTAMPTZ constant beside another zone"
         }
         _ if facts.has_nullif_of_float && is_call_of(&["nullif"]) && has_fraction(expr) => "`nullif` of a FLOAT",
+        InSubquery { expr: row, .. }
+            if matches!(bare(row), Tuple(_))
+                && (facts.floats_decimal || facts.retypes_constants && has_fraction(row)) =>
+        {
+            "a row of floats or decimals that is compared with a subquery"
+        }
+        _ if is_compared
+            && facts.floats_decimal
+            && (matches!(expr, Dictionary(_) | Struct { .. }) || is_call_of(&["named_struct"])) =>
+        {
+            "a comparison of structs with floats and decimals"
+        }
         _ if !facts.has_retyped_constant => return Ok(()),
         Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })
             if !is_compared && is_padded(digits) && may_add_places(digits, facts) =>

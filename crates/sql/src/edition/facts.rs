@@ -26,6 +26,8 @@ pub struct Facts {
     pub widens_float: bool,
     /// Whether a decimal with the places of a quotient does.
     pub widens_quotient: bool,
+    /// Whether any decimal becomes a float.
+    pub floats_decimal: bool,
     /// Whether a timestamp has another zone than UTC.
     pub has_local_zone: bool,
 }
@@ -62,9 +64,10 @@ impl Facts {
             ExprKind::Literal(_) => {
                 self.has_retyped_constant |= !is_compared && !is_whole(expr) && (has_places(own) || *own == Float32);
             }
-            ExprKind::Cast(value) if *own == Float64 => {
+            ExprKind::Cast(value) if own.is_floating() => {
                 self.widens_float |= value.data_type == Float32;
                 self.widens_quotient |= is_quotient(&value.data_type);
+                self.floats_decimal |= value.data_type.is_decimal();
             }
             ExprKind::Binary(Operator::Multiply, ..) => self.multiplies_decimals |= own.is_decimal(),
             ExprKind::Function(it, _) => self.has_nullif_of_float |= it.name() == "nullif" && *own == Float32,

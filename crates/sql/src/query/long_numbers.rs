@@ -13,6 +13,9 @@ use datafusion_sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::{FIRST, bare, calls::disguise};
 
+/// With more, a product would have little room before its point.
+const MOST_PADDED_PLACES: usize = 18;
+
 pub fn keep_digits(syntax: &mut impl VisitMut) {
     _ = syntax.visit(&mut Numbers::default());
 }
@@ -191,7 +194,9 @@ fn is_long(digits: &str) -> bool {
 
 /// Whether a fraction has more places than its `DOUBLE` shows.
 pub fn is_padded(digits: &str) -> bool {
-    digits.split_once('.').is_some_and(|(_, fraction)| fraction.len() > 1 && fraction.ends_with('0'))
+    digits
+        .split_once('.')
+        .is_some_and(|(_, fraction)| (2..=MOST_PADDED_PLACES).contains(&fraction.len()) && fraction.ends_with('0'))
 }
 
 /// The `DOUBLE` of a fraction that carries its digits only for their last zeros.
