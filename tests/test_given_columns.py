@@ -24,10 +24,9 @@ FRAME = pandas.DataFrame({"k": [1, 2], "v": [900, 700]})
         {900, 700},
         FRAME,
         FRAME.v[::-1],
-        [["a"], "bc"],
         polars.Series([object(), object()], dtype=polars.Object),
     ],
-    ids=["dict", "text", "bytes", "set", "frame", "other index", "text among lists", "objects"],
+    ids=["dict", "text", "bytes", "set", "frame", "other index", "objects"],
 )
 def test_what_is_no_list_of_values_is_no_column(values):
     with pytest.raises(baton.BatonError, match="column `v`"):

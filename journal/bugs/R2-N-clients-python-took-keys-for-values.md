@@ -6,7 +6,7 @@
 
 **How it showed.** `amend(table, frame.to_dict())` set cutoffs to the row numbers. A text became a row for each letter, and two Series were paired by position against their indexes.
 
-**Cause.** pyarrow iterates over whatever it is given as a column or a list.
+**Cause.** pyarrow iterates over whatever it is given as a column.
 
 **Fix.** A dict, a text, a frame, a set beside other columns, and a Series with another index than its neighbours are refused by the name of the column. The values of any other iterable are checked like those of a list.
 

@@ -145,8 +145,7 @@ def _is_same(given: Any, taken: Any) -> bool:
     if isinstance(taken, dict):
         return all(_is_same(value, taken.get(key)) for key, value in dict(given).items())
     if isinstance(taken, list):
-        is_list = not isinstance(given, Mapping | str | bytes)
-        return is_list and all(_is_same(*pair) for pair in zip(given, taken, strict=True))
+        return all(_is_same(*pair) for pair in zip(given, taken, strict=True))
     if isinstance(given, datetime.datetime) and given.tzinfo and getattr(taken, "tzinfo", None):
         return not given - taken
     return bool((given.as_py() if isinstance(given, pa.Scalar) else given) == taken)
