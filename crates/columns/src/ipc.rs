@@ -9,6 +9,7 @@ use arrow::{
     row::{RowConverter, SortField},
 };
 use baton_digest::Digest;
+use baton_sandbox::ensure_memory_to_append;
 use bytes::Bytes;
 
 use crate::Batch;
@@ -29,7 +30,10 @@ pub fn encode_within<E: From<ArrowError>>(
 ) -> Result<Option<Bytes>, E> {
     let mut writer = StreamWriter::try_new(Vec::new(), schema)?;
     for batch in batches {
-        writer.write(&batch?)?;
+        let (batch, stream) = (batch?, writer.get_ref());
+        // The writer has a copy of its own.
+        ensure_memory_to_append(stream.len(), stream.capacity(), 2 * most_bytes.min(batch.get_array_memory_size()));
+        writer.write(&batch)?;
         if writer.get_ref().len() > most_bytes {
             return Ok(None);
         }
@@ -39,7 +43,7 @@ pub fn encode_within<E: From<ArrowError>>(
     Ok((stream.len() <= most_bytes).then(|| stream.into()))
 }
 
-/// All the rows of a stream.
+/// All the rows of a stream. They are there twice for a moment.
 pub fn decode(bytes: &[u8]) -> Result<RecordBatch, ArrowError> {
     let reader = StreamReader::try_new(bytes, None)?;
     let schema = reader.schema();

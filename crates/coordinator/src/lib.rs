@@ -22,6 +22,7 @@
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
 mod batch_log;
+mod contents;
 mod coordinate;
 mod durability;
 mod epoch;

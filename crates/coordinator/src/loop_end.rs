@@ -85,7 +85,7 @@ impl LoopEnd {
     pub(crate) fn new(workers: usize, tracks_errors: bool) -> Self {
         let (split_pool, has_begun, is_replaying, retryable_failure, obstacles, awaited) = Default::default();
         Self {
-            ledger: Shared::new(Ledger::new(workers, 1, 0)),
+            ledger: Shared::new(Ledger::new(workers, 1, 0, 0)),
             split_pool,
             outgrown_at: Mutex::default(),
             tracks_errors,
@@ -121,7 +121,7 @@ impl LoopEnd {
     ) {
         let graph = &executor.plan.graph;
         self.ledger.update(|ledger| {
-            *ledger = Ledger::new(self.workers, graph.in_flight, head.version);
+            *ledger = Ledger::new(self.workers, graph.in_flight, head.version, executor.budget_bytes());
         });
         let blank = || vec![vec![Bytes::new(); graph.state.len()]; graph.in_flight as usize];
         let states = if head.version == 0 { blank() } else { head.pending.clone() };

@@ -16,6 +16,7 @@ use baton_protocol::{
     checkpoint::{
         CarriedBatch, CarriedRows, FileName, GROUP_WITH_CUTS, Head, NewTables, Retained, Segment, VersionOutput, pack,
     },
+    codec::worth_sharing,
     ledger::{Cut, Ending, Ledger},
     record::{RunRecord, Saved},
     stored,
@@ -26,6 +27,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    contents::Contents,
     durability::Durability,
     lease::{Deposed, Lease},
     loop_end::LoopEnd,
@@ -46,6 +48,8 @@ const RETRY: Duration = Duration::from_millis(500);
 /// A last segment that fills less than this part of a file is replaced by a longer one, so that a long run has few.
 const SMALL_SEGMENT_DIVISOR: usize = 64;
 const FILES_AT_ONCE: usize = 8;
+/// Fewer, if they would take more than this part of the worker's memory. Each is copied on its way to another machine.
+const WRITING_DIVISOR: u64 = 16;
 const FAILED_BATCHES_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Saver<'a> {
@@ -64,7 +68,7 @@ pub(crate) struct Saver<'a> {
     replay: Option<&'a Replay>,
     retention: &'a Retention,
     /// What the head names, and is not durable yet.
-    unwritten: Vec<(FileName, Bytes)>,
+    unwritten: Vec<(FileName, Contents)>,
     durability: Durability<'a>,
     began: Instant,
 }
@@ -251,7 +255,8 @@ impl<'a> Saver<'a> {
         let pending_bytes = self.head.pending.iter().flatten().map(Bytes::len).sum();
         if pending_bytes > self.file_bytes {
             let pending = std::mem::take(&mut self.head.pending);
-            (self.head.pending_files, _) = self.add_files(pending, pending_bytes).await;
+            let states = worth_sharing(pending.iter().flatten());
+            (self.head.pending_files, _) = self.add_files(pending, states, pending_bytes).await;
         }
         self.add_segments(outputs).await;
         self.retain();
@@ -299,8 +304,9 @@ impl<'a> Saver<'a> {
         versions.extend(outputs);
         for versions in pack(versions, self.file_bytes, VersionOutput::bytes) {
             let first = self.head.segments.last().map_or_else(|| self.lease.record().base_version(), |it| it.last) + 1;
+            let states = worth_sharing(versions.iter().flat_map(|version| &version.state));
             let (files, bytes) =
-                self.add_files(versions.clone(), versions.iter().map(VersionOutput::bytes).sum()).await;
+                self.add_files(versions.clone(), states, versions.iter().map(VersionOutput::bytes).sum()).await;
             let last = first + versions.len() as Version - 1;
             let has_sink_files = versions.iter().flat_map(VersionOutput::files).next().is_some();
             self.head.segments.push(Segment { first, last, fence: self.lease.fence, files, has_sink_files });
@@ -309,25 +315,28 @@ impl<'a> Saver<'a> {
         assert_eq!(self.head.segments.last().map(|segment| segment.last), Some(self.head.version), "no gap is saved");
     }
 
-    /// Gives the files of a value of about so many `bytes`, and their size in all. A large one is encoded and digested on a
-    /// compute thread, as this task also sends the heartbeats and renews the lease.
-    async fn add_files(&mut self, value: impl stored::Stored + Send + 'static, bytes: usize) -> (Vec<FileName>, usize) {
+    /// Gives the files of a value of about so many `bytes`, and their size in all. They share its `states`.
+    async fn add_files(
+        &mut self,
+        value: impl stored::Stored + Send + 'static,
+        states: Vec<Bytes>,
+        bytes: usize,
+    ) -> (Vec<FileName>, usize) {
         let most_bytes = 2 * self.file_bytes;
         let cut = move || {
-            let contents = stored::encode(&value);
-            Vec::from_iter(contents.chunks(most_bytes).map(|chunk| (Digest::of(chunk), contents.slice_ref(chunk))))
+            let files = Contents::cut(stored::encode_sharing(&value, &states), most_bytes);
+            Vec::from_iter(files.into_iter().map(|contents| (contents.digest(), contents)))
         };
-        let turn = || Turn::brief(&self.lease.record().facts.owner, &self.lease.run.id);
-        let files = if bytes < MANY_BYTES { cut() } else { self.lease.service.fleet.host.compute(turn(), cut).await };
-        let size = files.iter().map(|(_, contents)| contents.len()).sum();
+        let files = compute_if_large(self.lease, bytes, cut).await;
+        let size = files.iter().map(|(_, contents)| contents.bytes()).sum();
         (files.into_iter().map(|(digest, contents)| self.add_digested(digest, contents)).collect(), size)
     }
 
     fn add_file(&mut self, contents: Bytes) -> FileName {
-        self.add_digested(Digest::of(&contents), contents)
+        self.add_digested(Digest::of(&contents), contents.into())
     }
 
-    fn add_digested(&mut self, digest: Digest, contents: Bytes) -> FileName {
+    fn add_digested(&mut self, digest: Digest, contents: Contents) -> FileName {
         let name = FileName { group: self.group, epoch: self.lease.epoch, version: self.head.version, digest };
         self.unwritten.push((name, contents));
         name
@@ -336,15 +345,20 @@ impl<'a> Saver<'a> {
     /// Full disks or too few machines pause the run, for as long as they last.
     async fn make_durable(&mut self) {
         let (service, run) = (&self.lease.service, &self.lease.run);
-        let loop_end = self.loop_end;
+        let (lease, loop_end) = (self.lease, self.loop_end);
         let note = |error: NotDurable| loop_end.note_obstacle(None, Some(error.to_string()));
-        let put = async |(name, contents): (FileName, Bytes)| {
-            let outcome = service.store.put_reporting(run, name, contents.clone(), note).await;
+        let put = async |(name, contents): (FileName, Contents)| {
+            let pieces = contents.clone();
+            let whole = compute_if_large(lease, contents.bytes_to_join(), move || pieces.join()).await;
+            let outcome = service.store.put_reporting(run, name, whole, note).await;
             outcome.inspect_err(|error| note(error.clone())).err().map(|error| (error, (name, contents)))
         };
+        let largest = self.unwritten.iter().fold(1, |most, (_, contents)| contents.bytes().max(most));
+        let room = (service.executors.memory.budget_bytes / WRITING_DIVISOR).max(MANY_BYTES as u64);
+        let at_once = (room as usize / largest).clamp(1, FILES_AT_ONCE);
         loop {
             let puts: Vec<_> = self.unwritten.drain(..).map(put).collect();
-            let failed: Vec<_> = stream::iter(puts).buffer_unordered(FILES_AT_ONCE).collect().await;
+            let failed: Vec<_> = stream::iter(puts).buffer_unordered(at_once).collect().await;
             let (errors, unwritten): (Vec<_>, _) = failed.into_iter().flatten().unzip();
             self.unwritten = unwritten;
             self.loop_end.note_obstacle(None, errors.first().map(ToString::to_string));
@@ -362,4 +376,14 @@ impl<'a> Saver<'a> {
             tracing::info!(target: "baton::trace", event, run, epoch, first, last);
         }
     }
+}
+
+/// Work on many `bytes` goes to a compute thread, as the saver's task also sends the heartbeats and renews the lease.
+async fn compute_if_large<T: Send + 'static>(
+    lease: &Lease,
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let turn = || Turn::brief(&lease.record().facts.owner, &lease.run.id);
+    if bytes < MANY_BYTES { work() } else { lease.service.fleet.host.compute(turn(), work).await }
 }

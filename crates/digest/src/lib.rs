@@ -24,6 +24,13 @@ impl Digest {
         Self::first_bits(blake3::hash(bytes))
     }
 
+    /// The same as [`Digest::of`] all these pieces, joined.
+    pub fn of_joined(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        pieces.into_iter().for_each(|piece| _ = hasher.update(piece.as_ref()));
+        Self::first_bits(hasher.finalize())
+    }
+
     /// The digest of a sequence. Where one part ends and the next begins matters.
     pub fn of_parts(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
         let mut digester = Digester::default();

@@ -6,6 +6,8 @@ use std::io;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
+const LEAST_SHARED_BYTES: usize = 256 << 10;
+
 /// Bytes that are not what they should be.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
@@ -17,23 +19,35 @@ pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_io(value, Vec::with_capacity(size(value))).expect("our types have no form that postcard lacks").into()
 }
 
-/// The same bytes, in parts. Those of its fields that are among `shared` are parts of their own, and are not copied.
+/// Those of a value's `fields` that are too large to copy.
+pub fn worth_sharing<'a>(fields: impl IntoIterator<Item = &'a Bytes>) -> Vec<Bytes> {
+    fields.into_iter().filter(|field| field.len() >= LEAST_SHARED_BYTES).cloned().collect()
+}
+
+/// The bytes of [`encode`], in parts. Those of its fields that are among `shared` are parts of their own, and are not copied.
 pub fn encode_sharing(value: &impl Serialize, shared: &[Bytes]) -> Vec<Bytes> {
     if shared.is_empty() {
         return vec![encode(value)];
     }
-    let parts = Parts { shared, done: Vec::new(), copied: Vec::new() };
-    let Parts { mut done, copied, .. } =
-        postcard::to_io(value, parts).expect("our types have no form that postcard lacks");
-    done.push(copied.into());
-    done
+    postcard::to_io(value, Parts::new(shared)).expect("our types have no form that postcard lacks").finish()
 }
 
-struct Parts<'a> {
+pub(crate) struct Parts<'a> {
     shared: &'a [Bytes],
     done: Vec<Bytes>,
     /// Since the last shared part.
     copied: Vec<u8>,
+}
+
+impl<'a> Parts<'a> {
+    pub fn new(shared: &'a [Bytes]) -> Self {
+        Self { shared, done: Vec::new(), copied: Vec::new() }
+    }
+
+    pub fn finish(mut self) -> Vec<Bytes> {
+        self.done.push(self.copied.into());
+        self.done
+    }
 }
 
 impl io::Write for Parts<'_> {

@@ -10,6 +10,9 @@ use crate::{Version, checkpoint::Checkpoints, failure::Failure};
 const MAX_UNSAVED_VERSIONS: u64 = 256;
 /// It also waits once their states and their output take this much. That also bounds the `Open`s that wait on a link.
 const MAX_UNSAVED_BYTES: usize = 128 << 20;
+/// Or this part of a smaller worker's memory, as an open version's state is there several times.
+const UNSAVED_DIVISOR: u64 = 16;
+const LEAST_UNSAVED_BYTES: u64 = 16 << 20;
 /// It also waits while this many more than `in_flight` are open on some worker. That bounds relayed rows, which take no
 /// credit, and the rows of sinks that wait to be sorted and stored.
 const SPARE_UNFINISHED_VERSIONS: u64 = 8;
@@ -61,6 +64,7 @@ struct Underway<O> {
 pub struct Ledger<S, O> {
     workers: usize,
     in_flight: u64,
+    max_unsaved_bytes: usize,
     is_winding_down: bool,
     states: BTreeMap<Version, S>,
     underway: BTreeMap<Version, Underway<O>>,
@@ -74,12 +78,14 @@ pub struct Ledger<S, O> {
 
 impl<S: Clone, O> Ledger<S, O> {
     /// Begins after `saved`. Nothing opens until [`Ledger::set_state`] has given the first states.
-    pub fn new(workers: usize, in_flight: u64, saved: Version) -> Self {
+    pub fn new(workers: usize, in_flight: u64, saved: Version, memory_bytes: u64) -> Self {
         let (states, underway, unsaved_bytes) = Default::default();
         let (opened, cut, last, failure) = (saved, saved, None, None);
         Self {
             workers,
             in_flight,
+            max_unsaved_bytes: (memory_bytes / UNSAVED_DIVISOR).clamp(LEAST_UNSAVED_BYTES, MAX_UNSAVED_BYTES as u64)
+                as usize,
             is_winding_down: false,
             states,
             underway,
@@ -112,7 +118,7 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn openable(&self) -> Option<(Version, S)> {
         let version = self.opened + 1;
         let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS
-            && self.unsaved_bytes.values().sum::<usize>() < MAX_UNSAVED_BYTES
+            && self.unsaved_bytes.values().sum::<usize>() < self.max_unsaved_bytes
             && version - self.complete_through() <= most_unfinished(self.in_flight);
         let state = self.states.get(&version)?;
         (has_room && !self.is_winding_down && self.last.is_none() && self.failure.is_none())
@@ -168,7 +174,7 @@ impl<S: Clone, O> Ledger<S, O> {
         self.is_ending()
             || self.is_winding_down
             || self.opened - self.saved >= MAX_UNSAVED_VERSIONS / 2
-            || self.unsaved_bytes.values().sum::<usize>() >= MAX_UNSAVED_BYTES / 2
+            || self.unsaved_bytes.values().sum::<usize>() >= self.max_unsaved_bytes / 2
     }
 
     /// Takes every version that is complete, if there is anything to save.
@@ -227,7 +233,7 @@ mod tests {
 
     #[test]
     fn the_loop_waits_for_a_worker_that_is_far_behind() {
-        let mut ledger = Ledger::<_, ()>::new(2, 1, 0);
+        let mut ledger = Ledger::<_, ()>::new(2, 1, 0, u64::MAX);
         (1..=99).for_each(|version| ledger.set_state(version, version));
         while let Some((version, _)) = ledger.openable() {
             ledger.open(version, false);
@@ -240,7 +246,7 @@ mod tests {
 
     /// Two workers, and three versions open. A state is its own number.
     fn three_in_flight() -> Ledger<Version, ()> {
-        let mut ledger = Ledger::new(2, 3, 36);
+        let mut ledger = Ledger::new(2, 3, 36, u64::MAX);
         for version in 37..=39 {
             ledger.set_state(version, version);
             assert_eq!(ledger.openable(), Some((version, version)));
@@ -298,7 +304,7 @@ mod tests {
 
     #[test]
     fn a_large_in_flight_runs_no_further_ahead() {
-        let mut ledger = Ledger::<_, ()>::new(1, 600, 0);
+        let mut ledger = Ledger::<_, ()>::new(1, 600, 0, u64::MAX);
         (1..=600).for_each(|version| ledger.set_state(version, version));
         while let Some((version, _)) = ledger.openable() {
             ledger.open(version, false);

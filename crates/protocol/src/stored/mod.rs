@@ -67,6 +67,11 @@ pub fn encode<T: Stored>(value: &T) -> Bytes {
     write(value, Vec::with_capacity(length)).into()
 }
 
+/// The same bytes, in parts. See [`codec::encode_sharing`].
+pub fn encode_sharing(value: &impl Stored, shared: &[Bytes]) -> Vec<Bytes> {
+    if shared.is_empty() { vec![encode(value)] } else { write(value, codec::Parts::new(shared)).finish() }
+}
+
 fn write<T: Stored, W: io::Write>(value: &T, mut to: W) -> W {
     to.write_all(&[MAGIC[0], MAGIC[1], value.version()]).expect("it is written to memory");
     let body = if T::HAS_NAMES { rmp_serde::encode::write_named } else { rmp_serde::encode::write };

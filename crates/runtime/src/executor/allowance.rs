@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::Host;
+use baton_host::{Host, MANY_BYTES, in_place};
 use baton_plan::EvalError;
 use baton_protocol::BEFORE_LOOP;
 use baton_sandbox::{Shortage, Supervisor, check_memory};
@@ -127,6 +127,15 @@ impl Executor {
                 });
             }
         });
+    }
+
+    /// Does `work` on the spot, if the worker has room for the `bytes` that it will allocate.
+    pub(super) fn with_room<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> Result<T, EvalError> {
+        // So little must not wait for room, as it keeps the thread that answers this worker's peers.
+        if bytes < MANY_BYTES {
+            return self.account.shortage().map_or_else(|| Ok(work()), |shortage| Err(shortage.into()));
+        }
+        Ok(in_place(bytes, || self.account.run(|| check_memory(bytes).map(|()| work())))??)
     }
 
     /// Claims memory for something that is about to be loaded whole.

@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, ipc};
-use baton_host::Shared;
+use baton_host::{MANY_BYTES, Shared};
 use baton_plan::{EvalError, Graph, Role, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger};
+use baton_sandbox::ensure_memory;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 
 use super::{
     allowance::contain,
     sink,
-    version::{Opened, decode_state},
+    version::{Opened, decode_state, overhead_bytes},
 };
 use crate::{
     memory::Parts,
@@ -67,9 +68,9 @@ pub(super) async fn run(opened: &Arc<Opened>) -> Result<(), Fault> {
 /// Gives `next` the newest state, and puts its result on the back edge.
 async fn make_next_state(opened: &Opened, loop_end: &dyn Feedback) -> Result<(), Fault> {
     let (executor, version) = (&opened.executor, opened.version);
-    let newest = decode_state(&loop_end.ledger().wait(|ledger| ledger.newest_state(version)).await)?;
+    let newest = decode_state(executor, &loop_end.ledger().wait(|ledger| ledger.newest_state(version)).await)?;
     opened.iteration.set_newest(newest.clone());
-    opened.provide_state(Role::NewestState, &newest);
+    opened.provide_state(Role::NewestState, &newest)?;
     if !opened.last {
         let state = collect_state(opened, Role::NextState).await?;
         loop_end.set_state(version + executor.plan.graph.in_flight, state);
@@ -137,10 +138,11 @@ async fn collect_output(
     sinks: Vec<(sink::Sort, sink::Buffers)>,
 ) -> Result<(), Fault> {
     let (executor, version, state) = (&opened.executor, opened.version, opened.state.clone());
+    let state_bytes = opened.encoded_state.iter().map(Bytes::len).sum();
     let digest_state = move || {
+        ensure_memory(state_bytes + state.iter().map(overhead_bytes).sum::<usize>());
         state.iter().try_fold(Digest::default(), |digest, table| Ok::<_, Fault>(digest.then(ipc::digest_rows(table)?)))
     };
-    let state_bytes = opened.encoded_state.iter().map(Bytes::len).sum();
     let sinks = try_join_all(sinks.into_iter().map(|(sort, rows)| sort.lead(rows)).collect::<Vec<_>>());
     let (digest, sinks) = try_join(executor.compute_unless_quick(version, state_bytes, digest_state), sinks).await?;
     let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
@@ -174,6 +176,6 @@ async fn encode(opened: &Opened, parts: Parts, schema: SchemaRef, room: usize) -
         });
         ipc::encode_within(&schema, pieces, room)
     };
-    // On the spot, a large one would hold up this worker's heartbeats.
-    if written_bytes > PIECE_BYTES { opened.executor.compute(opened.version, None, work).await } else { contain(work) }
+    // On the spot, a large one would hold up this worker's heartbeats, and could not wait for room.
+    if written_bytes > MANY_BYTES { opened.executor.compute(opened.version, None, work).await } else { contain(work) }
 }

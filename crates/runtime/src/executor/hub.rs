@@ -129,10 +129,12 @@ impl Executor {
         direct.map(take).for_each(|(rank, work)| self.send(rank, Body::Open(open.with(work))));
     }
 
-    /// The same, for a state of any size. Each message is a copy of it, and the caller's task also renews the lease.
+    /// The same, for a state of any size. It may have to wait for room, and the caller's task also renews the lease.
     pub async fn open_version(self: &Arc<Self>, open: Open, work: Vec<Work>) -> Result<(), Fault> {
         let (this, bytes) = (self.clone(), open.state.iter().map(Bytes::len).sum::<usize>());
         let send = move || {
+            // This worker gets it too, as a message that is then decoded. Neither copy can be refused.
+            baton_sandbox::ensure_memory(2 * bytes);
             this.open_everywhere(&open, work);
             Ok(())
         };

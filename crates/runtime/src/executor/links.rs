@@ -96,6 +96,8 @@ fn huge_rows(body: &Body) -> Vec<Bytes> {
             .iter()
             .filter_map(|frame| if let Frame::Data(data) = frame { huge(&data.rows) } else { None })
             .collect(),
+        // A state goes to many workers at once.
+        Body::Open(open) | Body::OpenRow(open, _) => codec::worth_sharing(&open.state),
         Body::Forward(forward) => Vec::from_iter(huge(&forward.message)),
         _ => Vec::new(),
     }

@@ -299,6 +299,11 @@ impl Executor {
         DataRoot { inputs: &self.executors.inputs, name: &self.start.definition.data, turn: self.start.turn(0) }
     }
 
+    /// This worker's memory budget.
+    pub fn budget_bytes(&self) -> u64 {
+        self.memory.budget_bytes
+    }
+
     /// Whether markers go through relays and hubs.
     pub fn has_grid(&self) -> bool {
         self.topology.grid.is_some()

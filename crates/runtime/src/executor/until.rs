@@ -20,7 +20,7 @@ use crate::message::Fault;
 pub async fn evaluate_until(executor: &Arc<Executor>, version: Version, state: &[Bytes]) -> Result<bool, Fault> {
     let (state, this) = (state.to_vec(), executor.clone());
     // Nothing opens until this is known, so it goes ahead of every version.
-    executor.compute(BEFORE_LOOP, None, move || Ok(run_until(&this, version, decode_state(&state)?)?)).await
+    executor.compute(BEFORE_LOOP, None, move || Ok(run_until(&this, version, decode_state(&this, &state)?)?)).await
 }
 
 fn run_until(executor: &Arc<Executor>, version: Version, state: Vec<RecordBatch>) -> Result<bool, EvalError> {
@@ -29,16 +29,16 @@ fn run_until(executor: &Arc<Executor>, version: Version, state: Vec<RecordBatch>
     // These tables are not spilled, so all that they hold is claimed.
     let (mut filled, mut claim) = (BTreeMap::<_, Vec<_>>::new(), executor.claim(0)?);
     let table = |filled: &BTreeMap<_, Vec<_>>, id: usize| match plan.tables[id].role {
-        Role::State(position) => Arc::new(part_of(&state[position])),
-        _ => Arc::new(Part::new(plan.tables[id].schema.clone(), filled.get(&id).cloned().unwrap_or_default())),
+        Role::State(position) => part_of(executor, &state[position]).map(Arc::new),
+        _ => Ok(Arc::new(Part::new(plan.tables[id].schema.clone(), filled.get(&id).cloned().unwrap_or_default()))),
     };
     for (id, stage) in plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::Until) {
         let source = match &stage.source {
-            Source::Table(id) => table(&filled, *id).batches().to_vec(),
+            Source::Table(id) => table(&filled, *id)?.batches().to_vec(),
             Source::Values(schema, rows) => Vec::from_iter(values(schema, rows)?),
             other => unreachable!("`until` cannot read {other:?}"),
         };
-        let lookups = stage.lookups().into_iter().map(|id| table(&filled, id)).collect();
+        let lookups = stage.lookups().into_iter().map(|id| table(&filled, id)).collect::<Result<_, _>>()?;
         let mut lane = executor.program.lane(id, iteration.clone(), lookups, Box::new(executor.supervisor(0)?));
         for batch in source.into_iter().map(Some).chain([None]) {
             let mut outputs = Vec::new();
@@ -54,7 +54,7 @@ fn run_until(executor: &Arc<Executor>, version: Version, state: Vec<RecordBatch>
         }
     }
     let id = executor.tables.with_role(Role::Until).expect("a workflow with `until` has a table for it");
-    let answer = table(&filled, id);
+    let answer = table(&filled, id)?;
     if answer.rows() > 1 {
         return Err(EvalError::Invalid(format!("`until` gave {} rows, and may give one at most", answer.rows())));
     }

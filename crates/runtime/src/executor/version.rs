@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use arrow::array::RecordBatch;
+use arrow::{array::RecordBatch, datatypes::DataType};
 use baton_columns::{Batch, Iteration, ipc};
 use baton_host::in_place;
 use baton_operators::Part;
-use baton_plan::{EdgeId, Role, Scope, Source, StageId, TableId, Target};
+use baton_plan::{EdgeId, EvalError, Role, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, Digest, Version, grid::Way};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
@@ -46,7 +46,7 @@ pub(super) fn open(
     if work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
         return Err(Fault::garbled(OTHER_PLAN));
     }
-    let state = decode_state(&encoded_state)?;
+    let state = decode_state(executor, &encoded_state)?;
     let opened = Arc::new(Opened {
         executor: executor.clone(),
         iteration: Arc::new(Iteration::new(version, last, state.clone(), executor.rules.clone())),
@@ -68,13 +68,21 @@ pub(super) fn open(
     Ok(())
 }
 
-pub(super) fn decode_state(state: &[Bytes]) -> Result<Vec<RecordBatch>, Fault> {
-    state.iter().map(|table| in_place(table.len(), || ipc::decode(table)).map_err(Fault::garbled)).collect()
+pub(super) fn decode_state(executor: &Executor, state: &[Bytes]) -> Result<Vec<RecordBatch>, Fault> {
+    let decode = |table: &Bytes| executor.with_room(2 * table.len(), || ipc::decode(table))?.map_err(Fault::garbled);
+    state.iter().map(decode).collect()
 }
 
 /// A state table, as operators read it.
-pub(super) fn part_of(rows: &RecordBatch) -> Part {
-    Part::new(rows.schema(), vec![in_place(rows.get_array_memory_size(), || Batch::from_arrow(rows))])
+pub(super) fn part_of(executor: &Executor, rows: &RecordBatch) -> Result<Part, EvalError> {
+    let convert = || in_place(rows.get_array_memory_size(), || Batch::from_arrow(rows));
+    Ok(Part::new(rows.schema(), vec![executor.with_room(overhead_bytes(rows), convert)?]))
+}
+
+/// What a table may take beside its values in another form: a view of each text, or a mark and padding for each value.
+pub(super) fn overhead_bytes(rows: &RecordBatch) -> usize {
+    let of_type = |kind: &DataType| if kind.is_primitive() || *kind == DataType::Boolean { 2 } else { 16 };
+    rows.num_rows() * rows.columns().iter().map(|column| of_type(column.data_type())).sum::<usize>()
 }
 
 impl Opened {
@@ -138,7 +146,7 @@ impl Opened {
     /// Sets the tables that no edge fills: the state, or before the loop those that this worker has kept.
     fn provide_tables(&self) -> Result<(), Fault> {
         let executor = &self.executor;
-        self.provide_state(Role::State, &self.state);
+        self.provide_state(Role::State, &self.state)?;
         for &table in self.work.tables.keys().filter(|&&table| !self.is_live(Target::Table(table))) {
             if executor.topology.hosts(executor.plan.tables[table].placement) {
                 self.complete(table, Vec::new())?;
@@ -147,13 +155,14 @@ impl Opened {
         Ok(())
     }
 
-    pub fn provide_state(&self, role: fn(usize) -> Role, state: &[RecordBatch]) {
+    pub fn provide_state(&self, role: fn(usize) -> Role, state: &[RecordBatch]) -> Result<(), Fault> {
         let Executor { memory, tables, .. } = &*self.executor;
         for (position, rows) in state.iter().enumerate() {
             if let Some(table) = tables.with_role(role(position)) {
-                tables.set(table, self.version, vec![memory.store(part_of(rows), Keeping::RESIDENT)]);
+                tables.set(table, self.version, vec![memory.store(part_of(&self.executor, rows)?, Keeping::RESIDENT)]);
             }
         }
+        Ok(())
     }
 
     /// Whether a shard of a stage or a table wants rows. After a failure, only those that were lost do.
