@@ -158,12 +158,13 @@ def test_a_drain_goes_on_after_its_worker_has_restarted(tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         leaver, _, needed = fleet.workers
         FedRun(fleet, tmp_path / "run").finish()
-        # The handover cannot end while this one is frozen.
-        needed.pause()
+        leaver.pause()
         command = [fleet.binary, "drain", leaver.name, "--cluster", fleet.workers[1].address]
         with subprocess.Popen(command) as drain:
             try:
                 wait_for("the drain to begin", lambda: listed(fleet, leaver)["draining"])
+                # The handover cannot end while this one is frozen.
+                needed.pause()
                 leaver.kill()
                 leaver.start()
                 wait_for("the restart", lambda: listed(fleet, leaver)["up"])
@@ -267,9 +268,11 @@ def test_nor_on_one_that_has_begun_to_drain_since(namespaces, tmp_path):
         needed, heir, leaver = fleet.workers
         FedRun(fleet, tmp_path / "run").finish()
         back_up_running(fleet.members)
+        leaver.pause()
+        baton("drain", leaver.name, "--no-wait", "--cluster", needed.address, binary=fleet.binary)
         # So the drain cannot end, and the recovery must hear its worker.
         heir.kill()
-        fleet.command("drain", leaver.name, "--no-wait")
+        leaver.wake()
         wait_for("it to drain", lambda: fleet.metric("baton_worker_draining") == 1)
         fleet.cut([leaver], fleet.members)
         restore_the_catalog(fleet)

@@ -88,15 +88,7 @@ def test_a_drain_does_not_count_on_a_machine_that_was_struck_off(tmp_path):
         FedRun(fleet, tmp_path / "run").finish()
 
 
-@pytest.mark.parametrize(
-    "seconds",
-    [
-        LONG_SILENCE_S + 1,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/R2-H4-a-drain-counted-on-dead-machines.md")
-        ),
-    ],
-)
+@pytest.mark.parametrize("seconds", [LONG_SILENCE_S + 1, 0])
 def test_nor_on_a_dead_one_of_three(seconds, tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
         dead, leaver, asked = fleet.workers
@@ -104,6 +96,17 @@ def test_nor_on_a_dead_one_of_three(seconds, tmp_path):
         baton("status", "--workers", "--cluster", asked.address)
         time.sleep(seconds)
         assert TOO_FEW in refusal_of_drain(leaver, asked)
+
+
+def test_nor_on_a_frozen_one_until_it_wakes(tmp_path):
+    with Fleet(tmp_path, 3, members=1) as fleet:
+        frozen, leaver, asked = fleet.workers
+        frozen.pause()
+        assert f"{TOO_FEW} that answer; start {frozen.name}" in refusal_of_drain(leaver, asked)
+        fleet.width = 2
+        FedRun(fleet, tmp_path / "run").finish()
+        frozen.wake()
+        fleet.command("drain", leaver.name)
 
 
 @pytest.mark.parametrize("orders", [(), ("drain",), ("drain", "forget")], ids=["dead", "drained", "forgotten"])

@@ -6,7 +6,10 @@
 //! A restored catalog has old entries until each worker has renewed its own. So the workers are asked too. One that
 //! runs, but has not reported to this catalog, tells nothing. It is neither drained nor counted on.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use baton_catalog::{Condition, Unavailable};
 use baton_net::Cause;
@@ -20,9 +23,9 @@ use crate::{
     mirrors::{enrolment::enrol, silence::LONG_SILENCE},
 };
 
-/// The entry of a worker that has not answered by then is believed, unless it has long been silent.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
+const MOST_NAMED: usize = 3;
 
 impl Registry {
     /// Lists a worker as asked to hand over its work and its files. Gives `false` if too few machines would stay.
@@ -32,13 +35,12 @@ impl Registry {
             // An old list may count on machines that have left.
             self.gate.read(&[]).await?;
             let (catalog, era) = (&*self.fleet.catalog, self.catalog.era());
-            let (renewed, leaving) = tokio::join!(self.renew_entry(member), self.find_draining(member));
-            renewed?;
+            self.renew_entry(member).await?;
             let (member, revision) = self.fleet.entry(member).await?;
             if life.is_some_and(|life| life != member.life) {
                 return Err(started_again(&member.name));
             }
-            let staying = self.find_staying(&member, &leaving).await?;
+            let staying = self.find_staying(&member).await?;
             if self.catalog.era() != era {
                 continue;
             }
@@ -52,32 +54,42 @@ impl Registry {
         }
     }
 
-    /// The entries of others that stay, one on each of enough machines.
-    async fn find_staying(
-        &self,
-        except: &Member,
-        leaving: &BTreeSet<String>,
-    ) -> Result<Option<Vec<Condition>>, Unavailable> {
+    /// The entries of others that stay, one on each of enough machines. Each has just said so itself, as its entry may be
+    /// stale, or its process dead. It fails if enough might stay, but are silent.
+    async fn find_staying(&self, except: &Member) -> Result<Option<Vec<Condition>>, Unavailable> {
         // A small fleet strikes no one off, however long the silence.
         let is_lost = |it: &Member| it.has_left() || self.fleet.silence_of(&it.name) > LONG_SILENCE;
-        let stays = |it: &Member| !it.draining && !is_lost(it) && it.name != except.name && !leaving.contains(&it.name);
+        let stays = |it: &Member| !it.draining && !is_lost(it) && it.name != except.name;
         let members = self.fleet.read_all().await?;
-        let mut others = Vec::from_iter(members.iter().filter(|it| stays(it)));
+        let mut others = Vec::from_iter(members.iter().filter(|it| stays(it)).cloned());
         others.sort_by_cached_key(|_| self.fleet.host.runtime.random());
-        let (mut machines, mut entries) = (BTreeSet::new(), Vec::new());
-        for other in others {
-            if machines.contains(&other.machine) {
-                continue;
-            }
-            let (listed, revision) = self.fleet.entry(other).await?;
-            if stays(&listed) && machines.insert(listed.machine) {
-                entries.push((member_key(&listed.name), revision));
+        let ask =
+            async |other: Member| (timeout(ANSWER_TIMEOUT, self.ask_process(&other)).await.unwrap_or(Ok(None)), other);
+        let mut answers = stream::iter(Vec::from_iter(others.into_iter().map(ask))).buffer_unordered(ASKED_AT_ONCE);
+        let (mut machines, mut entries, mut silent) = (BTreeSet::new(), Vec::new(), BTreeMap::new());
+        while let Some((answer, other)) = answers.next().await {
+            match answer {
+                Ok(Some(Member { draining: false, .. })) if !machines.contains(&other.machine) => {
+                    let (listed, revision) = self.fleet.entry(&other).await?;
+                    if stays(&listed) && machines.insert(listed.machine) {
+                        entries.push((member_key(&listed.name), revision));
+                    }
+                }
+                Ok(None) => _ = silent.insert(other.machine, other.name),
+                _ => {}
             }
             if entries.len() == DURABLE_COPIES {
                 return Ok(Some(entries));
             }
         }
-        Ok(None)
+        silent.retain(|machine, _| !machines.contains(machine));
+        if machines.len() + silent.len() < DURABLE_COPIES {
+            return Ok(None);
+        }
+        let (name, silent) = (&except.name, Vec::from_iter(silent.into_values().take(MOST_NAMED)).join(", "));
+        Err(Unavailable(format!(
+            "without {name} there would be fewer than two machines that answer; start {silent}, or add a machine first"
+        )))
     }
 
     /// Replaces the entry of an earlier process, as the one that runs would not take a mark on that for its own.
@@ -90,26 +102,6 @@ impl Registry {
                 return Ok(());
             }
         }
-    }
-
-    /// The others that drain or are outside the cluster, whatever is listed. It asks no more once two machines have said that they stay.
-    async fn find_draining(&self, except: &Member) -> BTreeSet<String> {
-        let (members, mut draining, mut staying) = (self.fleet.known(), BTreeSet::new(), BTreeSet::new());
-        let others = members.iter().filter(|it| !it.has_left() && it.name != except.name);
-        let ask = async |member: &Member| (member.name.clone(), self.ask_process(member).await);
-        let mut answers = stream::iter(Vec::from_iter(others.map(ask))).buffer_unordered(ASKED_AT_ONCE);
-        let _ = timeout(ANSWER_TIMEOUT, async {
-            while staying.len() < DURABLE_COPIES
-                && let Some((name, answer)) = answers.next().await
-            {
-                match answer {
-                    Ok(Some(Member { draining: true, .. })) | Err(_) => _ = draining.insert(name),
-                    Ok(process) => staying.extend(process.map(|it| it.machine)),
-                }
-            }
-        })
-        .await;
-        draining
     }
 
     async fn ask_process(&self, member: &Member) -> Result<Option<Member>, Unavailable> {

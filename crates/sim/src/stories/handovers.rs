@@ -3,7 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_protocol::{record::RunRecord, view::Control};
+use baton_catalog::Entry;
+use baton_protocol::{copies::Member, record::RunRecord, view::Control};
 use tokio::time::sleep;
 
 use super::{cut_off_worker::cut, old_files::restore_founders, start_machines};
@@ -90,9 +91,16 @@ async fn forget_versions(cluster: &Cluster, backup: &Backup) {
     }
 }
 
+/// The write of a drain lands, long after the peers have said that they stay.
 async fn begin_drain(cluster: &Cluster) {
-    let answer = ask(cluster, HOLDER, async |worker| worker.drain(&name(HOLDER)).await).await;
-    assert!(matches!(answer, Some(Ok(()))), "the drain was answered with {answer:?}");
+    let mark = |entry: &mut Entry| {
+        let member = Member { draining: true, ..serde_json::from_slice(&entry.value).expect("it holds a member") };
+        entry.value = serde_json::to_vec(&member).expect("a member is plain data").into();
+        entry.revision = entry.revision.wrapping_add(1);
+    };
+    cluster.world.catalog.lock().entries.entry(format!("members/{}", name(HOLDER))).and_modify(mark);
+    let answer = ask(cluster, HOLDER, async |worker| worker.workers().await).await;
+    assert!(matches!(&answer, Some(Ok(workers)) if workers[HOLDER].draining), "the holder has answered {answer:?}");
 }
 
 /// The holder reaches its peers for a while before all reach the catalog. Once it has gone, the run must have its files.

@@ -23,8 +23,12 @@ pub async fn story(cluster: Arc<Cluster>, _: u64) {
     // Until the catalog has restarted, the founders are witnesses by their names alone.
     world.catalog.lock().restart();
     sleep(SETTLING_TIME).await;
-    cluster.kill(0);
+    // So it hears of its drain only after the death.
+    let leaver = cluster.process(1);
+    world.scheduler.freeze(leaver);
     insist(&cluster, async |worker| worker.drain(&name(1)).await).await.expect("two machines stay");
+    cluster.kill(0);
+    world.scheduler.thaw(leaver);
     sleep(SETTLING_TIME).await;
 
     cluster.kill(2);
