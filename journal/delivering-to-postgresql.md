@@ -80,5 +80,4 @@ may have other types; the binary form was not tried.
 ## What is open
 
 - `baton delete` drops what has not been delivered. To refuse it would leave no way to be rid of a run whose rows a table rejects.
-- The report lists every run of its connection in one catalog entry, which by arithmetic holds about 25,000. Delete old runs.
 - A failover to a replica was not tested; a restore from `pg_basebackup` was.

@@ -1,12 +1,20 @@
-# H12: a large state table, under a raised `max_state_bytes`, takes a worker far past its memory budget
+# H12: a large state table took a worker far past its memory budget
 
-**State:** open. **Found by:** the round's opening check of the core.
+**State:** fixed. **Found by:** the round's opening check of the core.
 
-**How it showed.** A state of 45 MiB took a worker with a budget of 256 MiB to 569, before the run was paused.
+**How it showed.** A state of 45 MiB took a worker with a budget of 256 MiB to 600, before the run was paused. With 1 GiB it came to
+1,241, and was paused too.
 
-**Cause.** By reading: the state is gathered, encoded and put into `Open` markers in large steps, and the memory guard can stop a
-run only between them.
+**Cause.** The state was copied where no check could refuse it: into each worker's `Open`, by each decoding, and into a checkpoint's
+files, eight of which were written at once. And the loop ran ahead by 128 MiB of unsaved states, whatever the budget.
 
-**Fix.** None has been tried. Room for those copies should be claimed before they are made.
+**Fix.** `Open`s and unwritten files share the state's bytes. Encoding, sending, decoding and digesting it first ask for room. What is
+unsaved, and what is being written, may each take a sixteenth of the coordinator's budget. The first run peaks at 345 MiB and is
+paused, and the second at 996 and finishes. Messages and files have the same bytes as before.
 
-**Test.** `scripts/known-bugs H12` runs `tests/known_bugs/large_state.py`, which is expected to fail.
+**Test.** `tests/test_large_states.py`.
+
+**Cost.** A coordinator with under 2 GiB lets a run with large states or outputs get less far ahead of its checkpoints.
+
+**What is left of K33.** A message is received before anything can refuse it, so a worker with a far smaller budget than its
+coordinator's can pass it by twice a state. [One allocation between two checks](../counting-memory.md#what-is-left) cannot be refused either.

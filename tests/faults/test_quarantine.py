@@ -152,6 +152,20 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
         fleet.resume_harmless(bad)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-K32-a-wide-run-crashes-many-workers-at-once.md")
+def test_the_first_attempt_of_such_a_run_costs_two_workers_at_most(tmp_path, cache):
+    with WiredFleet(tmp_path, cache, "compute", "deadly-") as fleet:
+        bad = fleet.fed_run("bad", DEADLY)
+        fleet.command("pause", bad.id)
+        kill(fleet.workers)
+        fleet.restart()
+        fleet.wait_for_workers()
+        fleet.arm("abort")
+        fleet.command("resume", bad.id, check=False)
+        fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
+        assert len(fleet.count_deaths()) <= 2
+
+
 def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_resume(tmp_path, cache):
     def to_table(table):
         sink = f"{{from: total, postgres: {{connection: claims, table: {table}}}}}"
