@@ -66,7 +66,7 @@ they free what others have allocated, and each kept block holds on to a huge pag
 | 250,000, now, with `MIMALLOC_ALLOW_THP=0` | 66 | 74 | 89 | 93 | 95 | 96 |
 
 Over the million it goes up and down, and ended 23% above its first tenth. Two thirds of what is left are huge pages, which stay because they speed up large runs.
-What still grows without them, by 10 MiB a worker and ever more slowly, was not traced.
+What still grew without them, by 10 MiB a worker and ever more slowly, is [K34](bugs/R2-K34-an-endless-runs-memory-grew.md).
 
 ## Wrong guesses
 

@@ -161,6 +161,7 @@ impl<'a> Printer<'a> {
                     name: _,
                     schema: _,
                     spec: _,
+                    is_refreshed: _,
                     rows: _,
                     pruned: _,
                     variety: _,

@@ -56,6 +56,8 @@ pub struct Input {
     pub spec: Arc<baton_types::InputSpec>,
     /// Whether each iteration reads another batch.
     pub is_stream: bool,
+    /// Whether it is fixed anew every so many iterations.
+    pub is_refreshed: bool,
     /// About how many rows it has, or its first batch has.
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.

@@ -365,7 +365,9 @@ impl Executor {
     }
 
     fn report(self: &Arc<Self>, version: Version, mut fault: Fault) {
-        let is_fetching = || version == BEFORE_LOOP && self.plan.stages.iter().any(|stage| !stage.fetches().is_empty());
+        // The first versions are open by then, and their work may be the first to find the account stopped.
+        let is_preparing = || version == BEFORE_LOOP || !self.is_prepared();
+        let is_fetching = || is_preparing() && self.plan.stages.iter().any(|stage| !stage.fetches().is_empty());
         match &fault {
             Fault::RetryableFailure(RetryableFailure::NoRoom(cause)) if self.memory.is_disk_full() => {
                 let trouble = if self.host.disk.is_stalled() { "does not answer" } else { "can take no more" };

@@ -28,7 +28,9 @@ impl Opened {
         let at_once = self.executor.host.runtime.threads().min(self.executor.memory.readers()) + 1;
         stream::iter(restoring).buffer_unordered(at_once).try_collect::<()>().await?;
         if self.version == BEFORE_LOOP {
-            self.executor.pinned.lock().files.clear();
+            let Executor { memory, plan, start, pinned, .. } = &*self.executor;
+            pinned.lock().files.clear();
+            memory.cache.drop_superseded(plan, &start.run, &pinned.lock().wanted);
         }
         Ok(())
     }

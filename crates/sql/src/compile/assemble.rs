@@ -55,6 +55,7 @@ impl Compiler<'_> {
             schema: self.nodes[table.node].schema.clone(),
             spec: Arc::new(self.sections.inputs[self.ordinal(position)].spec.clone()),
             is_stream: definition.kind == Kind::Stream,
+            is_refreshed: self.sections.inputs[self.ordinal(position)].refresh.is_some(),
             rows: facts.rows,
             variety: facts.variety.clone(),
             ranges: facts.ranges.clone(),

@@ -6,6 +6,7 @@
 //! - This file has the entries in memory, and decides which are dropped first; `favourites`, which last. `key` names them.
 //! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
 //!   `matches` has those that joins have fetched, and `skippers` what the loop has found out about prepared rows.
+//! - `superseded` drops what a refresh has replaced.
 //! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
 
 mod columns;
@@ -16,6 +17,7 @@ mod key;
 mod matches;
 mod pinned;
 mod skippers;
+mod superseded;
 mod writer;
 
 use std::{

@@ -26,6 +26,8 @@ pub(crate) struct Pinned {
     /// The entries that are in memory. The others of `holdings` are on disk.
     pub parts: BTreeMap<Key, Parts>,
     pub files: Vec<Hold>,
+    /// The splits that the work before the loop keeps, and the columns that it reads.
+    pub wanted: BTreeSet<Key>,
 }
 
 impl Cache {
@@ -58,6 +60,7 @@ impl Cache {
             }
         }
         pinned.parts.retain(|key, _| !matches!(key.extent, Extent::Split(_)) || splits.contains(key));
+        pinned.wanted = splits.iter().chain(&columns).copied().collect();
         let entries = &mut *self.entries.lock();
         let mut pinning = Pinning { cache: self, entries, plan, start, pinned: Pinned::default() };
         splits.into_iter().for_each(|key| pinning.note_use(key));
