@@ -2,10 +2,10 @@
 
 import duckdb
 import pytest
-from test_memory import OWN_MIB, sizes_mib
 
 from harness import Cluster
 from harness.client import is_settled
+from test_memory import OWN_MIB, sizes_mib
 
 NOTES = """
 inputs: {{claims: claims.parquet}}
