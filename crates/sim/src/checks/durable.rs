@@ -83,6 +83,8 @@ struct CopyIndex {
 
 impl Stored for Submission {
     type Format8 = Never;
+
+    const VERSION: u8 = 2;
 }
 
 impl Stored for CopyIndex {
