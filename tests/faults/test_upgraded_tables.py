@@ -1,6 +1,7 @@
 """Runs over lake tables that the release before has begun."""
 
 import json
+from datetime import date, datetime
 
 import pyarrow as pa
 from deltalake import write_deltalake
@@ -56,3 +57,38 @@ def test_a_run_goes_on_refreshing_ordinary_tables(tmp_path, earlier):
         feed(2)
         for run in (before, meanwhile):
             assert rows_of(fleet, run) == [(1, 2, 2), (2, 3, 3)]
+
+
+def test_only_one_that_has_read_a_wrong_partition_value_is_paused(tmp_path, earlier):
+    plain = {"n": [1, 2], "word": ["a b", None], "day": [date(2026, 1, 2)] * 2, "at": [datetime(2026, 1, 2, 3)] * 2}
+    data, rows = tmp_path / "lake", pa.table(plain | {"id": [1, 2], "rate": [0.1, 0.2], "claim type": ["a", "b"]})
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse=f"file://{data}")
+    catalog.create_namespace("core")
+    write_deltalake(data / "delta", rows, partition_by=[*plain, "rate"])
+    paths = ["delta/"]
+    for number, by in enumerate([plain, ["rate"], ["claim type"]]):
+        table = catalog.create_table(f"core.t{number}", rows.schema)
+        for column in by:
+            table.update_spec().add_identity(column).commit()
+        table.append(rows)
+        if by == ["rate"]:
+            table.delete("id = 2")
+        paths.append(table.metadata_location.removeprefix(f"file://{data}/"))
+    fleet, runs = Fleet(tmp_path, 3, members=1), []
+    for node in fleet.nodes:
+        node.binary = earlier
+    with fleet:
+        for path in paths:
+            text = {"inputs": {"t": path}, "loop": {"iterations": 10**6}, "sinks": {"out": {"from": "t"}}}
+            (workflow := tmp_path / "workflow.yaml").write_text(json.dumps(text))
+            runs.append(run := fleet.submit(workflow, data))
+            fleet.command("pause", run)
+        upgrade(fleet, fleet.workers)
+        for run in runs[:2]:
+            saved = fleet.wait_for_phase(run, "paused")["saved_version"]
+            fleet.command("resume", run)
+            fleet.wait_for_version(run, saved + 1)
+            fleet.command("cancel", run)
+        for run in runs[2:]:
+            fleet.command("resume", run)
+            fleet.wait_for_pause(run, "a partition value of")

@@ -97,6 +97,15 @@ def test_a_file_that_lacks_its_partition_columns_gets_their_values_of_any_type(f
     assert read(folder_lake, newest(table)) == [[("id", 1), *((name, it[2]) for name, it in values.items())]]
 
 
+def test_a_double_that_its_manifest_has_rounded_keeps_its_files_value(folder_lake):
+    both = pa.table({"id": [1, 2], "rate": [0.1, 0.2]})
+    (table := partitioned(folder_lake, both.schema, ["rate"])).append(both)
+    table.delete("id = 2")
+    assert rows(folder_lake.read({"t": newest(table)}, {"s": "SELECT * FROM t WHERE rate = 0.1"})["s"]) == rows(
+        both[:1]
+    )
+
+
 def test_a_table_of_version_1_may_drop_a_partition_field_and_then_its_column(folder_lake):
     want = pa.table({"id": [1, 2], "region": ["a", "b"]})
     (table := partitioned(folder_lake, want.schema, ["region"], version=1)).append(want[:1])

@@ -50,6 +50,16 @@ def test_each_writers_partitions_give_back_its_rows(lake, tmp_path):
     assert rows(lake.read({"t": "duckdb/day=2026-*/"}, steps)["counts"]) == rows(counts)
 
 
+def test_a_day_in_a_folders_name_replaces_no_timestamps_unasked(folder_lake, tmp_path):
+    when = pa.table({"id": [1], "date": [datetime.datetime(2024, 1, 1, 10, 30)]})
+    (folder := tmp_path / "data/t/date=2024-01-01").mkdir(parents=True)
+    pq.write_table(when, folder / "a.parquet")
+    assert "declare `date` under `columns`" in folder_lake.refusal("t/")
+    pl.from_arrow(when).write_parquet(tmp_path / "data/exact", partition_by="date")
+    got = folder_lake.read({"t": {"path": "t/", "columns": {"date": "DATE"}}, "exact": "exact/"})
+    assert got["t"]["date"].to_pylist() == [datetime.date(2024, 1, 1)] and rows(got["exact"]) == rows(when)
+
+
 def test_a_partition_column_has_the_declared_type(folder_lake, tmp_path):
     pq.write_to_dataset(pa.table({"id": [1, 2], "code": ["7", "10"]}), tmp_path / "data/t", ["code"])
     inputs = {"plain": "t/", "declared": {"path": "t/", "columns": {"code": "VARCHAR"}}}

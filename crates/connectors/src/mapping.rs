@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
-use crate::{Snapshot, source::parse_as_delta};
+use crate::{File, Snapshot, source::parse_as_delta};
 
 /// By default every file has each column, under its own name. It may have others too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,16 +45,27 @@ impl StoredColumn {
 }
 
 impl Snapshot {
-    /// Of a lake table: whether it has none of the names, defaults and partition values that editions 1 and 2 read differently.
+    /// Of a lake table: whether it has none of the names and defaults that editions 1 and 2 read differently.
     pub fn is_plain_table(&self) -> bool {
-        let (schema, is_iceberg) = (self.schema(), self.table.as_ref().is_some_and(|it| it.format == "iceberg"));
-        let is_plain = |(name, value): &(String, Option<String>)| match (value, schema.field_with_name(name)) {
-            // It may stand for a value that was not found.
-            (None, _) => !is_iceberg || is_avro_name(name),
-            (Some(value), field) => field.is_ok_and(|field| parse_as_delta(value, field.data_type()).is_some()),
+        self.mapping.stored.iter().flatten().all(StoredColumn::is_plain)
+    }
+
+    /// The first edition that finds and reads the partition values of these `files` of it as this one does.
+    pub fn edition_of_partitions<'a>(&self, files: impl Iterator<Item = &'a File>) -> u32 {
+        let Some(table) = &self.table else { return 0 };
+        let (schema, is_iceberg) = (self.schema(), table.format == "iceberg");
+        let is_rounded =
+            |value: f64| f64::from(value as f32) == value && (value as f32).to_string() != value.to_string();
+        let edition = |(name, value): &(String, Option<String>)| {
+            match (value, schema.field_with_name(name).map(|field| field.data_type())) {
+                // It may stand for a value that was not found.
+                (None, _) if is_iceberg && !is_avro_name(name) => 2,
+                (Some(value), Ok(DataType::Float64)) if is_iceberg && value.parse().is_ok_and(is_rounded) => 3,
+                (Some(value), Ok(data_type)) if parse_as_delta(value, data_type).is_none() => 2,
+                _ => 0,
+            }
         };
-        let values = BTreeSet::from_iter(self.files.iter().flat_map(|file| &file.part.partition));
-        self.mapping.stored.iter().flatten().all(StoredColumn::is_plain) && values.into_iter().all(is_plain)
+        BTreeSet::from_iter(files.flat_map(|file| &file.part.partition)).into_iter().map(edition).max().unwrap_or(0)
     }
 }
 

@@ -11,7 +11,7 @@ use baton_protocol::{
     checkpoint::Head,
     view::{Diagnostic, EmptyTables},
 };
-use baton_sql::{Edition, Workflow};
+use baton_sql::{EDITION, Edition, Workflow};
 
 use crate::{Definition, NoPlan, Submission};
 
@@ -44,6 +44,15 @@ impl Submission {
 
     /// Whether the versions after its checkpoint `head` mean the same in this release, to the run itself and to its forks.
     pub fn check_checkpoint(&self, graph: &Graph, head: &Head) -> Result<(), NoPlan> {
+        // A definition has no files.
+        for (pinned, input) in
+            self.definition.inputs.iter().zip(&self.inputs).filter(|_| self.definition.edition < EDITION)
+        {
+            let since = pinned.edition_of_partitions(input.files.iter().chain(&input.pruned));
+            Edition(self.definition.edition)
+                .admit(since, format_args!("a partition value of `{}`", input.scope.path))
+                .map_err(|changed| NoPlan::OtherRelease(changed.to_string()))?;
+        }
         let is_fork_of_edition_1 = self.inheritance.head.is_some() && self.inheritance.parent.is_none();
         if is_fork_of_edition_1 && applies_frozen_rules_that_differ(graph, head) {
             return Err(NoPlan::OtherRelease("its `next` would apply another version of a rule set".into()));

@@ -67,6 +67,14 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
         format::check_spelling(&files[0].path, name, fields.iter().map(|field| field.name().as_str()))?;
         let position = fields.iter().position(|field| field.name() == name).unwrap_or(fields.len());
         let stored = fields.get(position).map(|field| field.data_type());
+        if let (Some(DataType::Timestamp(..)), None) = (stored, spec.declared(name))
+            && let Some((path, value)) = values.iter().find(|(_, value)| !value.contains(':'))
+        {
+            let problem = format!(
+                "`{name}` is a timestamp, but its partition has only `{value:.60}`; rename the folders, or to read their values declare `{name}` under `columns`"
+            );
+            return Err(InputError::columns(path, problem));
+        }
         let known = spec.declared(name).or(stored.filter(|stored| !stored.is_null() && misfit(stored).is_none()));
         let (data_type, doubt) =
             known.map_or_else(|| format::survey_texts(name, &values, spec), |it| (it.clone(), None));

@@ -17,7 +17,7 @@ use super::{
     columns,
     deletes::{DeleteFile, Deletes, Kind, Scope},
     equality::{self, Key},
-    manifest::{Entry, Manifest, PartitionField, Raw},
+    manifest::{DataFile, Entry, Manifest, PartitionField, Raw},
     places::Places,
 };
 use crate::{
@@ -242,7 +242,7 @@ impl Reading<'_> {
             (DATA, "parquet") => {
                 let is_read = super::statistics::may_pass(&stored, &self.request.filter, self.schema);
                 let selection = if is_read { Selection::All } else { Selection::Nothing };
-                let part = Part { selection, partition: self.identity_values(by, &values), ..file.part };
+                let part = Part { selection, partition: self.identity_values(&stored, by, &values), ..file.part };
                 self.data.push((File { part, ..file }, scope));
                 return Ok(());
             }
@@ -294,9 +294,14 @@ impl Reading<'_> {
     }
 
     /// Files that came from Hive lack these columns. A value that has no text was no folder's name, so its file has it.
-    fn identity_values(&self, by: &[PartitionField], values: &[Raw]) -> Partition {
+    fn identity_values(&self, file: &DataFile, by: &[PartitionField], values: &[Raw]) -> Partition {
         let value = |(by, value): (&PartitionField, &Raw)| {
             let field = self.schema.as_struct().field_by_id(by.source_id.filter(|_| by.transform == "identity")?)?;
+            // PyIceberg rounds such a value to a float when it writes a manifest again.
+            let is_double = field.field_type.as_primitive_type() == Some(&spec::PrimitiveType::Double);
+            if is_double && super::statistics::has_column(file, field) {
+                return None;
+            }
             let text = if *value == Raw::Null { None } else { Some(columns::text(value, &field.field_type)?) };
             Some((field.name.clone(), text))
         };

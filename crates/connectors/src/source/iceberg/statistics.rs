@@ -11,6 +11,11 @@ pub(super) fn may_pass(file: &DataFile, filter: &Filter, schema: &Schema) -> boo
     filter.may_pass(&filter.columns().into_iter().filter_map(of_column).collect())
 }
 
+/// Whether the `file` is known to store the `column`.
+pub(super) fn has_column(file: &DataFile, column: &NestedField) -> bool {
+    of(column, &file.null_value_counts).is_some() || of(column, &file.lower_bounds).is_some()
+}
+
 fn bounds(file: &DataFile, column: &NestedField) -> Bounds {
     let Some(meant) = column.field_type.as_primitive_type() else { return Bounds::default() };
     let nulls = of(column, &file.null_value_counts).and_then(|&nulls| u64::try_from(nulls).ok());
