@@ -1,6 +1,6 @@
 # R2-A20: An outage decided whether a record was rejected
 
-**State:** fixed, unless the outage lasts until half an hour before the false date. No fix is possible for that.
+**State:** fixed for a record that was there in time, unless the outage lasts until half an hour before its date. No fix is possible for the rest.
 
 **Found by** the round's opening check of the connectors.
 
@@ -19,7 +19,9 @@ are those behind it. A run that ends before that batch reads neither. [kafka.md]
 `test_nor_does_it_decide_about_one_that_is_the_last_of_its_partition` and `test_quiet_hours_and_disorder_in_a_topics_past_make_no_rejects`.
 `test_outages.py::test_a_false_date_that_has_come_meanwhile_is_a_reject_as_without_the_outage` is expected to fail.
 
-**Cost.** A record that is 30 to 60 minutes ahead can be a reject, if it comes to a quiet partition while the run is behind by the rest of the hour.
+**Cost.** A record that is 30 to 60 minutes ahead is a reject, or fails the run, if it comes to a quiet partition while the run is behind by the rest of the hour. For one that is
+59:58 ahead, a restart is enough. It has the bytes of one that came before the outage and was over an hour ahead, which is this bug's own case.
+`test_one_that_was_never_an_hour_ahead_is_no_reject_as_without_the_outage` is expected to fail.
 
 **Attempts that failed.** To take the records behind it as evidence. That also found some false dates after a long outage, but
 [rejected true ones](R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md).

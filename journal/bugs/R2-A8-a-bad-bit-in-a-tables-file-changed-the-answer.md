@@ -22,6 +22,6 @@ Of an Iceberg table, and of a Delta table with column mapping, it reads all colu
 A file that is missing or has another size is refused at submission, and not in mid-run.
 
 **In a bucket** a log has no ETags, so an object that was overwritten with one of the same size and count of rows went unnoticed. Once all workers are upgraded, a
-submission asks for the ETag of each file that is not pruned. Readers demand it, and it names what is cached. That costs one request for each such file, also in a refresh.
+submission asks for the ETag and the version of each file that is not pruned. Readers demand those, and they name what is cached. That costs one request for each such file, also in a refresh.
 Runs that were submitted before keep their pins. The tests are `test_a_tables_file_that_is_overwritten_gives_no_old_rows` and
 `test_nor_does_it_give_new_rows_to_a_run_that_has_pinned_it`, in `tests/lake/test_trust.py`.

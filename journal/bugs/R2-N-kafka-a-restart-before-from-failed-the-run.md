@@ -1,6 +1,6 @@
 # A restart failed a run that waited for its `from`
 
-**State:** fixed.
+**State:** fixed if the run goes on before its `from`, and open otherwise.
 
 **Found by** the second independent check of the inputs and clients.
 
@@ -8,8 +8,11 @@
 
 **Cause.** Until version 1 was saved, each epoch began at the offsets of the submission.
 
-**Fix.** A run that was submitted before its `from` searches anew, if a submission would still accept that `from`.
+**Fix.** While `from` has yet to come, a run searches anew.
 
-**Test.** `tests/kafka/test_changes.py::test_while_a_run_waits_for_its_from_only_older_records_may_expire`.
+**Test.** In `tests/kafka/test_changes.py`, `test_records_may_expire_while_a_run_waits_for_its_from` and `test_after_that_a_late_record_vouches_for_none`.
+`test_though_the_expired_one_may_have_been_old` is expected to fail. The brokers answer alike in the last two, so no fix is possible.
 
 **Cost.** None.
+
+**Attempts that failed.** To search anew after `from` too, if the oldest record that is left is dated before it. The review showed that this lost 50 expired records which a late one followed.

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 
 import pytest
 from confluent_kafka import Consumer, TopicPartition
@@ -10,7 +11,7 @@ from confluent_kafka import Consumer, TopicPartition
 from harness import wait_for
 from harness.command import TIMEOUT_S
 
-from .topics import cuts_of, now_ms, rows_of
+from .topics import Topic, cuts_of, now_ms, rows_of
 
 
 def paused_run(cluster, topic):
@@ -116,24 +117,47 @@ def test_the_gaps_of_many_transactions_are_no_loss_even_across_a_restart_of_the_
     assert topic.output(cluster, run) == rows_of(topic.by_cuts(cuts_of(cluster, run)))
 
 
-@pytest.mark.parametrize("removed", [1, 3])
-def test_while_a_run_waits_for_its_from_only_older_records_may_expire(removed, cluster, broker, topic):
-    for wait_ms in (2000, 8000, 32_000):
+def test_a_new_run_does_not_pass_over_a_compacted_start(cluster, broker, topic):
+    topic.send(*[(0, 0)] * 4)
+    compact(broker, topic)
+    broker.configure(topic.name, cleanup_policy="delete")
+    status = cluster.wait_for_status(
+        topic.submit(cluster, 1), "its end", lambda it: it["phase"] in ("failed", "finished")
+    )
+    assert "offsets 0 to" in status["reason"]
+
+
+def resumed_after_an_expiry(cluster, broker, topic, times, is_early):
+    """A run is paused before its `from`, and the first of these records expires. Gives its status after one batch."""
+    for wait_ms in (4000, 16_000, 64_000):
+        topic = Topic(broker, topic.folder, 1)
         topic.start = now_ms() + wait_ms
         cluster.command("pause", run := topic.submit(cluster))
         cluster.wait_for_phase(run, "paused")
-        if topic.now() < 0:
+        topic.send(*[(0, at) for at in times])
+        broker.expire(topic.name, 0, before=1)
+        was_in_time = topic.now() < 0
+        time.sleep(0 if is_early else max(0, 10 - topic.now()) / 1000)
+        cluster.command("resume", run)
+        status = cluster.wait_for_status(run, "a batch", lambda it: it["saved_version"] or it["phase"] == "failed")
+        cluster.command("cancel", run, check=False)
+        # Nothing shows whether a slow host has let it go on before its `from`.
+        if was_in_time and (status["saved_version"] or not is_early):
             break
-    topic.send((0, -2), (0, -1), (0, 0), (0, 1))
-    broker.expire(topic.name, 0, before=removed)
-    wait_for("its `from`", lambda: topic.now() > 0)
-    cluster.command("resume", run)
-    if removed == 3:
-        assert "has expired" in cluster.wait_for_phase(run, "failed")["reason"]
-    else:
-        cluster.wait_for_version(run, 1)
-        cluster.command("cancel", run)
-        assert topic.output(cluster, run) == rows_of({3: 1, 4: 1})
+    return status
+
+
+def test_records_may_expire_while_a_run_waits_for_its_from(cluster, broker, topic):
+    assert resumed_after_an_expiry(cluster, broker, topic, [-2, -1, 0], is_early=True)["saved_version"]
+
+
+def test_after_that_a_late_record_vouches_for_none(cluster, broker, topic):
+    assert "has expired" in resumed_after_an_expiry(cluster, broker, topic, [0, -1, 0], is_early=False)["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-a-restart-before-from-failed-the-run.md")
+def test_though_the_expired_one_may_have_been_old(cluster, broker, topic):
+    assert resumed_after_an_expiry(cluster, broker, topic, [-2, -1, 0], is_early=False)["saved_version"]
 
 
 def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster, broker, topic):

@@ -44,7 +44,7 @@ def after_three_hours(broker, tmp_path_factory):
 
 def test_late_records_make_no_rejects_of_sound_ones(after_three_hours):
     topic, rows, rejects = after_three_hours
-    assert rejects == [(len(HISTORIES), 0)]
+    assert set(rejects) <= {(len(HISTORIES), 0)}
     kept = [it for it in topic.committed if (it.partition, it.offset) not in rejects]
     assert rows == rows_of({it.id: 9 if it.time else 1 for it in kept})
 
@@ -52,6 +52,11 @@ def test_late_records_make_no_rejects_of_sound_ones(after_three_hours):
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A20-an-outage-decided-what-was-rejected.md")
 def test_a_false_date_that_has_come_meanwhile_is_a_reject_as_without_the_outage(after_three_hours):
     assert (0, 0) in after_three_hours[2]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A20-an-outage-decided-what-was-rejected.md")
+def test_one_that_was_never_an_hour_ahead_is_no_reject_as_without_the_outage(after_three_hours):
+    assert (len(HISTORIES), 0) not in after_three_hours[2]
 
 
 def test_a_stream_goes_on_through_an_upgrade(earlier, broker, topic, tmp_path):

@@ -78,6 +78,13 @@ def test_an_equality_delete_may_go_by_nested_fields(folder_lake):
     assert read(folder_lake, newest(table)) == rows(both.take([2, 3, *range(6, 12)]))
 
 
+def test_one_by_a_whole_struct_tells_null_from_a_struct_of_nulls(folder_lake):
+    both = pa.table({"who": [None, {"age": None}, {"age": 1}]})
+    (table := partitioned(folder_lake, both.schema, [])).append(both)
+    add_file(folder_lake, table, both[:1], content=DataFileContent.EQUALITY_DELETES, equality_ids=[1])
+    assert read(folder_lake, newest(table)) == rows(both[1:])
+
+
 def test_a_file_that_lacks_its_partition_columns_gets_their_values_of_any_type(folder_lake):
     key = uuid.uuid4()
     values = {  # The type, the value in a manifest, and what that means.

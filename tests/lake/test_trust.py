@@ -8,6 +8,11 @@ import pytest
 from deltalake import convert_to_deltalake, write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 
+from harness import Cluster
+from harness.experiments import answers
+from harness.s3 import S3, Proxy
+
+from .conftest import Lake
 from .test_iceberg import newest, store_options
 
 
@@ -111,3 +116,20 @@ def test_nor_does_it_give_new_rows_to_a_run_that_has_pinned_it(lake, tmp_path):
     write(210)
     said = lake.cluster.command("preview", run, "t", "--at", 1, check=False)
     assert said.returncode and "day.parquet" in said.stderr
+
+
+def test_in_a_bucket_with_versions_that_run_still_gets_the_old_ones(tmp_path):
+    (folder := tmp_path / "made").mkdir()
+    with S3() as s3, Proxy(s3) as proxy, Cluster(tmp_path / "cluster", 3, **proxy.environment) as cluster:
+        bucket = s3.new_bucket(versioned=True)
+
+        def write(fee):
+            pq.write_table(pa.table({"paid": [1], "fee": [fee]}), folder / "day.parquet")
+            convert_to_deltalake(folder, mode="ignore")
+            s3.upload(folder, bucket, "t")
+
+        write(120)
+        workflow = Lake(cluster, tmp_path).workflow({"t": "t/"}, {"out": "SELECT sum(paid) AS x FROM t"})
+        cluster.wait_for_phase(run := cluster.submit(workflow, f"s3://{bucket}"), "finished")
+        write(210)
+        assert answers(cluster, "preview", run, "t", "--at", 1) == [{"paid": 1, "fee": 120}]

@@ -148,8 +148,9 @@ impl File {
     /// If it was listed in a bucket: its ETag, and its version if the bucket keeps them.
     pub fn object_revision(&self) -> Option<(&str, Option<&str>)> {
         match &self.revision {
-            Revision::Object { tag, version } => Some((tag, version.as_deref())),
-            Revision::LoggedObject { tag, .. } => Some((tag, None)),
+            Revision::Object { tag, version } | Revision::LoggedObject { tag, version, .. } => {
+                Some((tag, version.as_deref()))
+            }
             _ => None,
         }
     }
@@ -274,8 +275,8 @@ pub(crate) enum Revision {
     Slice(Box<PinnedSlice>),
     /// In a table in a folder, once it is pinned.
     LoggedContents { modified_ms: i64, digests: Digests },
-    /// In a table in a bucket, once it is pinned. It has no version, as to read one takes another permission.
-    LoggedObject { modified_ms: i64, tag: String },
+    /// In a table in a bucket, once it is pinned.
+    LoggedObject { modified_ms: i64, tag: String, version: Option<String> },
 }
 
 impl Revision {

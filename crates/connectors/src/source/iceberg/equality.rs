@@ -17,7 +17,10 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::deletes::{DeleteFile, Deletes, Kind, Positions, each_batch};
-use crate::{ColumnMapping, File, InputError, error::Result, parallel, snapshot::as_flatbuffer, store::Store};
+use crate::{
+    ColumnMapping, File, InputError, error::Result, mapping::StoredColumn, parallel, snapshot::as_flatbuffer,
+    store::Store,
+};
 
 /// One worker does this during a submission. It holds the keys of one partition at a time.
 const MOST_KEYS: u64 = 2_000_000;
@@ -45,6 +48,7 @@ pub(super) fn compared_part(column: &NestedFieldRef, ids: &[i32]) -> Option<(usi
 /// The deletes of one partition by one key, and the positions of the data files that are older than any of them.
 struct Group<'a> {
     key: &'a Key,
+    ids: &'a [i32],
     deletes: Vec<&'a DeleteFile>,
     data: Vec<usize>,
 }
@@ -68,7 +72,7 @@ pub(super) fn positions(all: &Deletes, store: &dyn Store, path: &str, files: &[F
             let (mut found, mut numbers) = (RoaringTreemap::new(), 0..);
             let is_deleted = |key: &[u8]| newest.get(key).is_some_and(|&at| all.scopes[file].sequence < at);
             each_batch(store, &files[file], group.key, |batch| {
-                let keys = comparable(&batch)?;
+                let keys = comparable(&batch, group)?;
                 found.extend(keys.iter().zip(&mut numbers).filter(|(key, _)| is_deleted(key.data())).map(|it| it.1));
                 Ok(())
             })
@@ -94,7 +98,8 @@ fn groups(all: &Deletes) -> Vec<Group<'_>> {
     let group = |((partition, ids), deletes): ((_, &Vec<i32>), Vec<_>)| {
         let newest = deletes.iter().map(|it: &&DeleteFile| it.scope.sequence).max();
         let older = data.get(&partition).into_iter().flatten().filter(|&&it| Some(all.scopes[it].sequence) < newest);
-        Group { key: &all.keys[ids], data: older.copied().collect(), deletes }
+        let (ids, key) = all.keys.get_key_value(ids).expect("each delete has its key");
+        Group { key, ids, data: older.copied().collect(), deletes }
     };
     deletes.into_iter().map(group).filter(|group| !group.data.is_empty()).collect()
 }
@@ -105,7 +110,7 @@ impl Group<'_> {
         let mut newest = HashMap::new();
         for DeleteFile { file, scope, .. } in &self.deletes {
             each_batch(store, file, self.key, |batch| {
-                for key in &comparable(&batch)? {
+                for key in &comparable(&batch, self)? {
                     let at = newest.entry(key.data().into()).or_insert(scope.sequence);
                     *at = scope.sequence.max(*at);
                 }
@@ -117,7 +122,7 @@ impl Group<'_> {
 }
 
 /// Bytes that are equal if the rows are, in whichever form a decoder has given their values.
-fn comparable(batch: &RecordBatch) -> Result<Rows, ArrowError> {
+fn comparable(batch: &RecordBatch, Group { key, ids, .. }: &Group) -> Result<Rows, ArrowError> {
     const UNITS: DataType = DataType::Decimal128(38, 0);
     let plain = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View | DataType::Dictionary(..) => cast(column, &DataType::Utf8),
@@ -126,16 +131,24 @@ fn comparable(batch: &RecordBatch) -> Result<Rows, ArrowError> {
         integers if integers.is_integer() => cast(column, &UNITS),
         _ => Ok(column.clone()),
     };
-    let leaves = batch.columns().iter().map(leaves).collect::<Result<Vec<_>, _>>()?;
-    let columns = leaves.iter().flatten().map(plain).collect::<Result<Vec<_>, _>>()?;
+    let compared = compared(batch.columns(), key.mapping.stored.as_deref().unwrap_or_default(), ids)?;
+    let columns = compared.iter().map(plain).collect::<Result<Vec<_>, _>>()?;
     RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?
         .convert_columns(&columns)
 }
 
-/// The fields of a struct that is NULL are NULL too.
-fn leaves(column: &ArrayRef) -> Result<Vec<ArrayRef>, ArrowError> {
-    let Some(fields) = column.as_struct_opt() else { return Ok(vec![column.clone()]) };
-    let absent = is_null(column)?;
-    let each = fields.columns().iter().map(|field| leaves(&nullif(field, &absent)?));
-    Ok(each.collect::<Result<Vec<_>, _>>()?.concat())
+/// The values of the fields with these `ids`. Those in a struct that is NULL are NULL too.
+fn compared(columns: &[ArrayRef], stored: &[StoredColumn], ids: &[i32]) -> Result<Vec<ArrayRef>, ArrowError> {
+    let mut all = Vec::new();
+    for (column, stored) in columns.iter().zip(stored) {
+        match column.as_struct_opt().filter(|_| ids.iter().all(|&id| stored.id != Some(id.into()))) {
+            None => all.push(column.clone()),
+            Some(outer) => {
+                let absent = is_null(column)?;
+                let fields = outer.columns().iter().map(|field| nullif(field, &absent));
+                all.extend(compared(&fields.collect::<Result<Vec<_>, _>>()?, &stored.children, ids)?);
+            }
+        }
+    }
+    Ok(all)
 }

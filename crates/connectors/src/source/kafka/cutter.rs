@@ -29,7 +29,6 @@ use super::{
     native::{Cursor, GLANCE, Record},
     now_ms,
     retries::PATIENCE,
-    survey::first_incomplete,
 };
 use crate::{InputError, error::Result, parallel};
 
@@ -247,15 +246,14 @@ impl<'a> Following<'a> {
 /// Where to look for the end of the batch before the first, if no cut says where that is.
 fn first_slices(
     client: &Client,
-    Cutting { topic, pinned, version, submitted_at_ms, .. }: &Cutting,
+    Cutting { topic, pinned, version, .. }: &Cutting,
     partitions: usize,
 ) -> Result<Vec<Slice>> {
     let ends = client.edges(partitions, Offset::End)?;
     let found = client.offsets(partitions, Offset::Offset(topic.until_ms(version - 1)))?;
     let oldest = client.edges(partitions, Offset::Beginning)?;
-    // What has expired since the submission is missed, unless the run has had to wait for `from` and would still be accepted.
-    let begins_as_pinned =
-        *version == 1 && (topic.from_ms <= *submitted_at_ms || first_incomplete(topic, partitions)?.is_some());
+    // What has expired since the submission is missed, unless `from` has yet to come. An old date behind it may be a late record's.
+    let begins_as_pinned = *version == 1 && topic.from_ms < now_ms();
     let slice = |partition: usize| {
         let mut first = found[partition].unwrap_or(ends[partition]);
         if begins_as_pinned {

@@ -27,9 +27,11 @@ pub(super) fn has_gap(slice: &Slice) -> bool {
 
 impl Gaps {
     /// It must be given the `slices` of each cut in turn.
-    pub fn check(&mut self, Cutting { topic, pinned, .. }: &Cutting, slices: &[Slice]) -> Result<()> {
+    pub fn check(&mut self, Cutting { topic, pinned, version, .. }: &Cutting, slices: &[Slice]) -> Result<()> {
         for (partition, slice) in slices.iter().enumerate().filter(|(_, slice)| has_gap(slice)) {
-            let wanted = pinned.first.get(partition).copied().max(slice.after.map(|after| after.offset + 1));
+            // The first batch may have begun in a gap. Only a fork goes on with what is left.
+            let first = pinned.first.get(partition).copied().filter(|_| *version > 1);
+            let wanted = first.max(slice.after.map(|after| after.offset + 1));
             let start = slice.start.max(wanted.unwrap_or(0));
             if start < slice.end && !self.partitions.contains_key(&partition) {
                 let client = match &self.client {

@@ -69,7 +69,7 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
 /// A partition whose removed records are not known to be older than `from`, and its oldest offset.
 ///
 /// The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
-pub(super) fn first_incomplete(topic: &Topic, partitions: usize) -> Result<Option<(usize, i64)>> {
+fn first_incomplete(topic: &Topic, partitions: usize) -> Result<Option<(usize, i64)>> {
     if now_ms() <= topic.from_ms {
         return Ok(None);
     }

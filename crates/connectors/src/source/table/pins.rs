@@ -110,10 +110,10 @@ pub fn pin_objects(root: &str, files: &mut [File]) -> Result<(), InputError> {
     let stats = in_store(root, root, move |store, _| store.stat_objects(&paths))?;
     for (file, found) in files.into_iter().zip(stats) {
         let gone = || InputError::missing(&file.path, "is in its table's log, but no longer in the bucket");
-        if let (Some(modified_ms), Revision::Object { tag, .. }) =
+        if let (Some(modified_ms), Revision::Object { tag, version }) =
             (file.commit(), revision_of(file, found.ok_or_else(gone)?)?)
         {
-            file.revision = Revision::LoggedObject { modified_ms, tag };
+            file.revision = Revision::LoggedObject { modified_ms, tag, version };
         }
     }
     Ok(())

@@ -47,8 +47,7 @@ struct Pin {
 impl Object {
     pub(super) fn new(bucket: Bucket, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
-            Revision::Object { tag, version } => (Some(tag), version),
-            Revision::LoggedObject { tag, .. } => (Some(tag), None),
+            Revision::Object { tag, version } | Revision::LoggedObject { tag, version, .. } => (Some(tag), version),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
