@@ -177,3 +177,11 @@ def test_any_step_has_a_preview(cluster, tmp_path):
     cluster.command("status", run, "--follow")
     shown = cluster.command("preview", run, "terms").stdout
     assert "_version:1" in shown and "3 days" in shown
+
+
+@pytest.mark.parametrize("base", [0, 10**17])
+@pytest.mark.parametrize("over", ["", "OVER ()"])
+def test_a_mean_of_decimals_is_rounded_as_their_quotient_is(rows, base, over):
+    thirds = f"SELECT CAST({base} + least(value, 1) AS DECIMAL(20, 2)) AS v FROM range(3)"
+    got = rows(f"SELECT DISTINCT avg(v) {over} AS a, -avg(-v) {over} AS b, sum(v) {over} / 3 AS c FROM ({thirds})")
+    assert list(got.values()) == [[Decimal(f"{base}.666666666666666667")]] * 3

@@ -8,8 +8,10 @@
 
 **Fix.** Both are rounded, halves away from zero, as in PostgreSQL. A quotient is computed with one more place, in 256 bits unless its types promise that 128 will do.
 
-**Test.** Near the end of `tests/peers/expressions/numbers.sql`.
+**Test.** Near the end of `tests/peers/expressions/numbers.sql`, and `test_a_mean_of_decimals_is_rounded_as_their_quotient_is` in `tests/test_any_depth.py`.
 
 **Cost.** More quotients take 256 bits, which was not timed. Every run of an earlier release with such a quotient or `avg` is paused.
 
 **Left.** PostgreSQL rounds at another place, often the 16th. Where the repeating digits differ, as in sevenths, a product can fall on the other side of a tie.
+
+**Attempts that failed.** The first rounded only the means of wide sums, so the last digit depended on the plan. `tests/editions` showed it. Both paths share one division.

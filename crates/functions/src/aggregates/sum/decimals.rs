@@ -56,7 +56,7 @@ impl DecimalSums {
             return Some(Column::from_ints(call.result.clone(), Ints::new(self.small.clone()), nulls.clone()));
         }
         let mut results: Vec<i128> = self.small.iter().map(|&sum| i128::from(sum) * factor).collect();
-        results.iter_mut().zip(counts.into_iter().flatten()).for_each(|(sum, &count)| *sum /= i128::from(count.max(1)));
+        super::result::divide_by_counts(&mut results, counts);
         fits(results.iter().map(|units| units.abs()).max().unwrap_or(0)).then_some(())?;
         let results = Decimal128Array::new(results.into(), nulls.clone()).with_data_type(call.result.clone());
         Some(Column::from_arrow(&(Arc::new(results) as ArrayRef)))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, Decimal256Array},
+    array::{ArrayRef, ArrowNativeTypeOp, Decimal256Array},
     buffer::NullBuffer,
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DataType, Decimal256Type, i256},
@@ -55,7 +55,7 @@ pub(super) fn plain_results(
     }
 }
 
-/// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`, and rounds halves away from zero.
+/// The results of `call`, from sums in the least unit of its argument. An `avg` has `counts`.
 pub(super) fn whole_results(
     call: &Signature,
     sums: &[WideSum],
@@ -76,10 +76,7 @@ pub(super) fn whole_results(
     if factor != i256::ONE {
         sums = sums.iter().map(|sum| sum.checked_mul(factor)).collect::<Option<_>>().ok_or_else(overflow)?;
     }
-    for (sum, &count) in sums.iter_mut().zip(counts.into_iter().flatten()) {
-        let count = i256::from(count.max(1));
-        *sum = *sum / count + *sum % count * i256::from(2) / count;
-    }
+    divide_by_counts(&mut sums, counts);
     let exact = Decimal256Array::new(sums.into(), nulls).with_data_type(DataType::Decimal256(76, result_scale));
     exact
         .validate_decimal_precision(<Decimal256Type as arrow::datatypes::DecimalType>::MAX_PRECISION)
@@ -92,4 +89,13 @@ pub(super) fn whole_results(
         results = strictly(&results, &DataType::Int64)?;
     }
     Ok(Column::from_arrow(&strictly(&results, &call.result)?))
+}
+
+/// Makes means of whole `sums`, if there are `counts`. It rounds halves away from zero.
+pub(super) fn divide_by_counts<T: ArrowNativeTypeOp + From<i64>>(sums: &mut [T], counts: Option<&[i64]>) {
+    for (sum, &count) in sums.iter_mut().zip(counts.into_iter().flatten()) {
+        let count = T::from(count.max(1));
+        let rest = sum.mod_wrapping(count);
+        *sum = sum.div_wrapping(count).add_wrapping(rest.add_wrapping(rest).div_wrapping(count));
+    }
 }
