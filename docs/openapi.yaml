@@ -533,6 +533,7 @@ components:
       properties:
         cluster: {type: string, description: The cluster's identity.}
         revocation: {type: integer, description: "The number of the last revocation that concerns the name, or 0."}
+        copy: {type: string, description: "If this is a copy of that cluster, its identity."}
     ClusterFacts:
       type: object
       properties:

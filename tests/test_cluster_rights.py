@@ -117,6 +117,19 @@ def test_a_restore_leaves_the_new_token_of_a_name_that_was_once_revoked(tmp_path
         assert "has been revoked" in admin.command("revoke", "ann", check=False).stderr
 
 
+def test_a_token_for_a_copy_does_not_open_the_original(tmp_path):
+    for name in "live", "copy":
+        (tmp_path / name).mkdir()
+    with SecuredCluster(tmp_path / "live", 2) as live:
+        ann = live.token("ann")
+        baton("down", "--dir", live.folder)
+        shutil.copytree(live.folder, tmp_path / "copy/cluster")
+        live.up()
+        with SecuredCluster(tmp_path / "copy", 2) as copy:
+            trainee = copy.token("trainee", "--admin")
+            assert [answer(it, token).status for token in (ann, trainee) for it in (copy, live)] == [200, 200, 200, 401]
+
+
 def forget_in_recovery(cluster, workers):
     """Gives the admin who did."""
     forget, asker = ["forget", *(node["name"] for node in workers)], cluster.analyst("op", "--admin")

@@ -14,6 +14,7 @@ all older tokens counted again.
 every earlier revocation, even a lost one. The name `*` stands for everyone. It is revoked when a cluster is founded, and when the catalog opens
 without `f + 2` machines' disks, which are all that a confirmed write need be on. `baton token` makes no token unless the cluster answers. A closed
 catalog can answer it, and the group that `forget` asks for holds a scope too. `baton up --secure` makes its admin's token once the cluster is ready.
+A token that is made for a copy of a cluster names that copy, unless its catalog is still closed. A copy takes the first cluster's tokens, as it may be that cluster at new addresses.
 
 **Test.** `tests/test_cluster_rights.py`, and `assert_no_date_outlasts_a_revocation` in `tests/formats/test_formats.py`.
 

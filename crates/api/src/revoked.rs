@@ -2,6 +2,8 @@
 //!
 //! The worker keeps the list safe. This is a copy of it that can be checked without waiting.
 
+use std::sync::OnceLock;
+
 use baton_frontend::Worker;
 use baton_protocol::{
     access::{EVERYONE, Revocations},
@@ -18,17 +20,23 @@ const MAX_NAMES: usize = 10_000;
 pub(crate) struct Revoked {
     worker: Worker,
     list: Mutex<Revocations>,
+    /// See [`Scope::copy`]. It is known from the first refresh on.
+    copy: OnceLock<Option<String>>,
 }
 
 impl Revoked {
     pub async fn load(worker: Worker) -> Self {
-        Self { list: worker.known_revocations().await.into(), worker }
+        Self { list: worker.known_revocations().await.into(), worker, copy: OnceLock::new() }
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
         let refuse = |why| Err(Refusal::Unauthenticated(format!("the token {why}; ask the operator for a new one")));
         // A worker that does not know its cluster yet has no fresh list either, and so answers nothing.
-        if bearer.scope.as_ref().is_some_and(|scope| self.worker.identity().is_ok_and(|own| own != scope.cluster)) {
+        let is_foreign = |scope: &Scope| {
+            self.worker.identity().is_ok_and(|own| own != scope.cluster)
+                || (scope.copy.is_some() && self.copy.get().is_some_and(|own| *own != scope.copy))
+        };
+        if bearer.scope.as_ref().is_some_and(is_foreign) {
             return refuse("was made for another cluster");
         }
         let is_revoked_for = |name: &str| self.list.lock().get(name).is_some_and(|&last| bearer.is_revoked_by(last));
@@ -55,7 +63,7 @@ impl Revoked {
     pub fn known_scope(&self, name: &str, least: u64) -> Result<Scope, Refusal> {
         let list = self.list.lock();
         let revocation = [name, EVERYONE].iter().filter_map(|&name| list.get(name).copied()).fold(least, u64::max);
-        Ok(Scope { cluster: self.worker.identity()?, revocation })
+        Ok(Scope { cluster: self.worker.identity()?, revocation, copy: self.copy.get().cloned().flatten() })
     }
 
     /// Returns once the catalog and two machines have it.
@@ -79,7 +87,11 @@ impl Revoked {
     pub async fn refresh(&self) -> Result<(), Refusal> {
         let refreshed = self.worker.refresh_revocations().await;
         self.copy_list().await;
-        refreshed
+        refreshed?;
+        if self.copy.get().is_none() {
+            let _ = self.copy.set(self.worker.read_copy_identity().await?);
+        }
+        Ok(())
     }
 
     /// The tag and the least number of the catalog's term, if the list is uncertain because it has not recovered yet.

@@ -99,6 +99,14 @@ impl Membership {
         (!site.addresses.originals.is_empty()).then(|| site.identity.clone())
     }
 
+    /// The same from the catalog, without a write unless this is a new copy. It stays the same for as long as this process runs.
+    pub async fn read_copy_identity(&self) -> Result<Option<String>, Unavailable> {
+        self.part_from_original().await?;
+        let found = self.registry.get_json::<Site>(SITE).await?.map(|(site, _)| site.identity);
+        let original = self.identity().ok_or_else(restarted)?.to_string();
+        Ok(found.filter(|identity| *identity != original))
+    }
+
     /// It includes all that was confirmed before this call.
     pub async fn descent(&self) -> Result<Descent, Unavailable> {
         let site = self.site().await?;

@@ -33,6 +33,11 @@ impl Worker {
         self.parts.membership.revoke(name, up_to_ms).await.map_err(unavailable)
     }
 
+    /// See [`Membership::read_copy_identity`](baton_cluster::Membership::read_copy_identity).
+    pub async fn read_copy_identity(&self) -> Result<Option<String>, Refusal> {
+        self.parts.membership.read_copy_identity().await.map_err(unavailable)
+    }
+
     /// See [`Membership::declare_restrictions`](baton_cluster::Membership::declare_restrictions).
     pub async fn declare_restrictions(&self, own: &Restrictions) -> Result<(), Refusal> {
         self.parts.membership.declare_restrictions(own).await.map_err(unavailable)

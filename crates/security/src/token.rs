@@ -38,6 +38,9 @@ pub struct Scope {
     pub cluster: String,
     /// The number of the last revocation that concerns its name, or 0. Each later one has a higher one, and so ends the token.
     pub revocation: u64,
+    /// The identity of the copy of that cluster that it was made for, if any. No other site takes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<String>,
 }
 
 /// What a closed catalog asks of a token, written as the name of a group.
@@ -56,7 +59,9 @@ impl Recovery {
         groups.iter().find_map(|group| {
             let (term, scope) = match Vec::from_iter(group.strip_prefix("recovery-")?.split('_'))[..] {
                 [term] => (term, None),
-                [term, cluster, last] => (term, Some(Scope { cluster: cluster.into(), revocation: number(last)? })),
+                [term, cluster, last] => {
+                    (term, Some(Scope { cluster: cluster.into(), revocation: number(last)?, copy: None }))
+                }
                 _ => return None,
             };
             // People may be in a group such as `recovery-2`.
@@ -68,7 +73,9 @@ impl Recovery {
 impl fmt::Display for Recovery {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "recovery-{:x}", self.term)?;
-        self.scope.iter().try_for_each(|Scope { cluster, revocation }| write!(formatter, "_{cluster}_{revocation:x}"))
+        self.scope
+            .iter()
+            .try_for_each(|Scope { cluster, revocation, .. }| write!(formatter, "_{cluster}_{revocation:x}"))
     }
 }
 

@@ -57,7 +57,10 @@ impl Secured {
         };
         let is_by_name = revocation_moment(scope.revocation) > 0;
         let stays = |found: Bearer| {
-            found.scope.as_ref().is_none_or(|its| its.cluster == scope.cluster)
+            found
+                .scope
+                .as_ref()
+                .is_none_or(|its| its.cluster == scope.cluster && (its.copy.is_none() || its.copy == scope.copy))
                 && (is_by_name || !found.is_revoked_by(scope.revocation))
         };
         if found.is_some_and(stays) {
