@@ -23,5 +23,6 @@ the catalog's disk was current, as nothing can show that. A cluster of an earlie
 are revoked. A worker of such a release knows nothing of `*`, and cannot revoke a token that was made while the catalog was closed.
 Two openings that each forget all of the other's workers can have the same count; the run records are then lost too.
 
-**Attempts that failed.** None was built. A token that is made before the founding cannot be bound: no cluster can tell that it is the first.
+**Attempts that failed.** To count every disk without a note as lost ended all tokens when an upgrade from format 8 was killed half way;
+`test_an_upgrade_that_is_killed_half_way_keeps_everything` found that. A token that is made before the founding cannot be bound: no cluster can tell that it is the first.
 To end all tokens at every `forget` would lock a fleet out for one dead machine.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     batch::{ClusterId, Header, Position, Tag, Term},
-    opening::{Obstacle, Source, choose_copy, unknown_machines},
+    opening::{Obstacle, Source, choose_copy},
     report::Reports,
     roster::Roster,
 };
@@ -75,9 +75,10 @@ impl<N: Clone + Ord> Control<N> {
 
     /// Whether a catalog that has just opened on these reports has done without all the machines that some confirmed batch may have been on.
     pub fn may_have_lost_batches(&self, reports: &Reports<N>) -> bool {
-        let heard =
-            reports.iter().filter(|(_, it)| it.promised == self.term && !it.is_foreign_to(self.cluster())).collect();
-        self.base.iter().flat_map(Header::rosters).any(|roster| unknown_machines(roster, &heard) >= roster.copies())
+        let is_unknown = |mirror: &N| {
+            reports.get(mirror).is_none_or(|it| it.promised != self.term || it.cluster() != self.cluster())
+        };
+        self.base.iter().flat_map(Header::rosters).any(|roster| roster.machines_with(is_unknown) >= roster.copies())
     }
 
     /// Makes a batch of all writes so far, in place of any that is pending. A closed catalog makes none.

@@ -66,15 +66,11 @@ pub(crate) fn choose_copy<'a, N: Clone + Ord>(
     if awaited.is_empty() { Ok((source, newest)) } else { Err(Obstacle::Unheard(awaited)) }
 }
 
-/// How many machines have a mirror that has not been `heard`, or only with an empty disk.
-pub(crate) fn unknown_machines<N: Clone + Ord>(roster: &Roster<N>, heard: &BTreeMap<&N, &Report<N>>) -> usize {
-    roster.machines_with(|mirror| heard.get(mirror).is_none_or(|report| report.noted.is_none()))
-}
-
 /// An empty or forgotten disk says nothing of what it once had. So it is one of the `f` that can be done without, and if there
 /// are more, everyone who may still have a copy is waited for.
 fn awaited<N: Clone + Ord>(roster: &Roster<N>, forgotten: &BTreeSet<N>, heard: &BTreeMap<&N, &Report<N>>) -> Vec<N> {
-    if unknown_machines(roster, heard) <= roster.spares() {
+    let unknown = roster.machines_with(|mirror| heard.get(mirror).is_none_or(|report| report.noted.is_none()));
+    if unknown <= roster.spares() {
         return Vec::new();
     }
     roster.mirrors().filter(|mirror| !heard.contains_key(mirror) && !forgotten.contains(mirror)).cloned().collect()

@@ -102,7 +102,9 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
     let mut swaps = Swaps::after(catalog, &look);
     if founded.is_empty() {
         relist(fleet, &mut swaps, &state, &members).await?;
-        if state.control.may_have_lost_batches(&reports) {
+        // Until their first batch, disks of format 8 only look empty.
+        let is_migrating = migration::has_heard_a_witness(&witnesses) && !state.has_confirmed;
+        if !is_migrating && state.control.may_have_lost_batches(&reports) {
             tracing::warn!(
                 "so many disks are empty or forgotten that a revocation may be lost; any earlier token ends"
             );
