@@ -85,6 +85,10 @@ impl Stored for Submission {
     type Format8 = Never;
 
     const VERSION: u8 = 2;
+
+    fn upgrade(old: baton_protocol::stored::Older<'_>) -> Result<Self, baton_protocol::codec::Malformed> {
+        old.read()
+    }
 }
 
 impl Stored for CopyIndex {
