@@ -66,7 +66,7 @@ fn ordinary_sql_goes_on() {
 #[test]
 fn ordinary_sql_over_decimals_goes_on() {
     let same = "coalesce(m, 0.00); m * 1.15; m > (SELECT max(m) * 0.5 FROM t); nullif(m, 0); m IN (0.50, 1.5); \
-        (closed - opened) * 2; x * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3; \
+        (closed - opened) * 2; i * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3; \
         (id, m) IN (SELECT id, max(m) FROM t GROUP BY id)";
     assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !goes_on(2, &selecting(item)))), [""; 0]);
 }
@@ -75,6 +75,20 @@ fn ordinary_sql_over_decimals_goes_on() {
 fn fields_that_meet_in_another_type_pause_a_run() {
     for item in ["(x, 1) IN (SELECT m, 1 FROM t)", "(0.7, 1) IN (SELECT f, 1 FROM t)", "{a: m} = {a: x}"] {
         assert_eq!([2, 3].map(|edition| goes_on(edition, &selecting(item))), [false, true], "{item}");
+    }
+}
+
+#[test]
+fn so_do_constants_that_leave_little_trace() {
+    let functions = "functions: {money: {args: [p], sql: 'CAST(p AS DECIMAL(12, 2))'}}";
+    for sections in [
+        selecting("INTERVAL '90 days' * x"),
+        selecting("f > CAST(0.1 AS DECIMAL(38, 18))"),
+        selecting("coalesce(opened AT TIME ZONE 'Asia/Tokyo', CAST((SELECT min(closed) FROM t) AS TIMESTAMPTZ))"),
+        selecting("m IN (SELECT * REPLACE (n * 0.1 AS n) FROM (SELECT n FROM t))"),
+        format!("{functions}\n{}", selecting("money(0.7 * 0.05)")),
+    ] {
+        assert_eq!([2, 3].map(|edition| goes_on(edition, &sections)), [false, true], "{sections}");
     }
 }
 

@@ -30,6 +30,8 @@ pub struct Facts {
     pub floats_decimal: bool,
     /// Whether a timestamp has another zone than UTC.
     pub has_local_zone: bool,
+    /// Whether the text at hand is a function's body, in which a name may stand for a constant.
+    pub is_in_function: bool,
 }
 
 impl Facts {

@@ -63,7 +63,7 @@ pub fn admit(edition: Edition, context: Context, syntax: Option<&impl Visit>) ->
 pub fn admit_function(edition: Edition, context: Context, body: Option<&Expr>) -> Result<(), Changed> {
     let may_be_constant = matches!(body.map(bare), Some(Expr::Value(_) | Expr::Identifier(_)));
     edition.admit(if may_be_constant { 2 } else { 1 }, "a function that may give just a constant")?;
-    admit(edition, context, body)
+    admit(edition, Context { facts: Facts { is_in_function: true, ..context.facts }, ..context }, body)
 }
 
 struct Walk<'a> {

@@ -142,7 +142,11 @@ fn changed_in_edition_3(expr: &Expr) -> Option<&'static str> {
                 (name, _) if name.starts_with("uncut") && name.contains(", 0)") => {
                     Some("a fraction for a whole decimal")
                 }
-                (_, [Some(ScalarValue::IntervalMonthDayNano(Some(it))), _]) if it.months == 0 || it.days == 0 => None,
+                (_, [Some(ScalarValue::IntervalMonthDayNano(Some(it))), _]) if it.months == 0 && it.days == 0 => None,
+                ("multiply_interval", [Some(_), _]) if matches!(&arguments[1].kind, ExprKind::Cast(it) if it.data_type.is_integer()) => {
+                    None
+                }
+                ("multiply_interval", [Some(_), Some(ScalarValue::Float64(Some(it)))]) if it.fract() == 0.0 => None,
                 (name, _) => {
                     (SCALINGS.contains(&name) && matches!(result, Interval(_))).then_some("a multiple of an interval")
                 }

@@ -201,6 +201,8 @@ pub fn is_padded(digits: &str) -> bool {
 
 /// The `DOUBLE` of a fraction that carries its digits only for their last zeros.
 pub fn unpadded(value: &Expr) -> Option<f64> {
+    let Expr::ScalarFunction(call) = value else { return None };
+    call.args.get(1)?.as_literal()?.try_as_str()?;
     carried(value).filter(|digits| is_padded(digits) && !is_long(digits))?.parse().ok()
 }
 
