@@ -1,16 +1,28 @@
 # S11: values of rows reach the catalog (K21)
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
 **How it showed.** The catalog's files had a model's categories, the key of a `why --not`, a number within cents of a column's maximum, and the first
-row of a CSV file without a header.
+row of a CSV file without a header. So they had the values of partitions.
 
-**Cause.** A submission is stored in the catalog, with its models, its queries, and its inputs' columns and bounds.
+**Cause.** A small submission was stored in the catalog, with its models, its queries, and its inputs' files, columns and bounds.
 
-**Fix.** None has been attempted yet. Submissions could be kept among a run's files, with only their digests in the catalog.
+**Fix.** A submission that may have a value is an irreplaceable file of its run, as a large one is, also after a restore (`submission/src/values.rs`).
+Those are the ones with a model, a scratch run's queries, partitions, or a CSV file whose first row is not known to be a header. A column's bound is put
+at a round distance from the constant that it is compared with, so it has none of the extreme's digits.
 
-**Test.** The four tests in `tests/test_open_leaks.py` whose names begin with `test_the_catalog`, expected to fail.
+Every machine is offered such a file, so that any survivors can go on.
 
-**Cost.** None so far.
+**Test.** `tests/test_catalog_values.py`, and `tests/faults/test_submissions_with_values.py`.
+
+**Cost.** Such a submission takes a write on each machine. One that joins later, or loses its disk, gets it only as one of the run's `f + 3` replicas,
+and the catalog alone cannot bring the run back. A filter's share
+of the rows may be estimated up to half too high.
+
+**An attempt that failed.** Keeping it only on the replicas. A fault test that kills four of six machines then killed all of them once in 15 times.
+
+**Not taken.** Keeping every submission among the files. A run whose submission is in the catalog outlasts the loss of all its files, as it is computed again.
+
+**Left.** Submissions of earlier releases stay where they are. A reason or a linked source may have a path that names a partition.

@@ -187,7 +187,7 @@ impl Registry {
     }
 
     /// Begins a run in place of what `entry` holds, unless someone else has written since that was read. The encoded `submission`
-    /// has been [saved](crate::SubmissionStore::save).
+    /// is what [saving it](crate::SubmissionStore::save) has left for the catalog.
     pub async fn create(
         &self,
         entry: &Entry,

@@ -1,5 +1,6 @@
 //! Where submissions are kept. One cannot be made again. A small one is a mirrored key, which is written together with the run's
-//! record. A large one is an [irreplaceable](baton_protocol::checkpoint::FileName::irreplaceable) file of its run.
+//! record. A large one, or one with values of rows, is an
+//! [irreplaceable](baton_protocol::checkpoint::FileName::irreplaceable) file of its run.
 
 use std::sync::Arc;
 
@@ -27,20 +28,25 @@ impl SubmissionStore {
         Self { registry, store, room }
     }
 
-    /// Comes before [`Registry::create`].
-    pub async fn save(&self, record: &RunRecord, bytes: &Bytes) -> Result<(), String> {
+    /// Gives what [`Registry::create`] is then to write to the catalog, which may be nothing.
+    pub async fn save(&self, record: &RunRecord, bytes: &Bytes, has_values: bool) -> Result<Bytes, String> {
         let fleet = &self.registry.fleet;
         self.room.check().await.map_err(|error| error.to_string())?;
-        if bytes.len() > MOST_SUBMISSION_BYTES {
+        if has_values || bytes.len() > MOST_SUBMISSION_BYTES {
             // The number of its copies goes by the number of machines.
             fleet.refresh().await.map_err(|error| error.to_string())?;
             let saved = self.store.put(&record.run, record.large_submission_file(), bytes.clone()).await;
-            return saved.map_err(|error| format!("too few workers to keep the submission: {error}"));
+            saved.map_err(|error| format!("too few workers to keep the submission: {error}"))?;
+            // As with the catalog's mirrors, whichever machines survive can then go on.
+            if bytes.len() <= MOST_SUBMISSION_BYTES && record.is_listed() {
+                self.store.offer_to_all(&record.run, record.large_submission_file(), bytes.clone());
+            }
+            return Ok(Bytes::new());
         } else if fleet.is_alone() && !fleet.reaches_another().await {
             // Or else the run would begin when machines return, long after its client was refused.
             return Err("too few workers: two machines must have a submission on disk before it is accepted".into());
         }
-        Ok(())
+        Ok(bytes.clone())
     }
 
     /// The run's submission, or why it cannot be had.

@@ -25,8 +25,8 @@ pub(crate) const ITERATION: &str = "{iteration}";
 const MOST_PREVIEWED_FILES: usize = 256;
 const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
-/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, so it has no value of a row,
-/// but for those that its doubts quote until the workflow has been checked.
+/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, unless a submission
+/// finds that it may have a value of a row. Its doubts quote values only until the workflow has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Its manifest: its files, by name, with those that are pruned.

@@ -111,7 +111,10 @@ impl Worker {
             let lacking =
                 |missing| Refusal::Unavailable(format!("a file of run {id} has not been restored: {missing}"));
             let submission = parts.store.get(run, record.submission_file()).await.map_err(lacking)?;
-            parts.stored_submissions.save(&record, &submission).await.map_err(Refusal::Unavailable)?;
+            let decoded = baton_protocol::stored::decode::<baton_submission::Submission>(&submission);
+            let has_values = decoded.is_ok_and(|it| it.may_have_values());
+            let submission =
+                parts.stored_submissions.save(&record, &submission, has_values).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
             parts.registry.note_handovers(&[&original], &[]).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;

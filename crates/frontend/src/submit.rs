@@ -146,12 +146,12 @@ impl Worker {
         let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
         let bytes = stored::encode(&submission);
         record.facts.submission = Digest::of(&bytes);
-        parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
+        let for_catalog = parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
         drop(turn);
         self.check_permission().await?;
 
         let quote = Quote { orders: Some(entry.orders()), ..quote };
-        let entry = create(parts, entry, &record, &bytes).await.map_err(unavailable)?;
+        let entry = create(parts, entry, &record, &for_catalog).await.map_err(unavailable)?;
         let live = match entry.live() {
             Some(live) => Ok(live.clone()),
             None => self.check_free(&entry, id, quote).await.and(Err(Refusal::Outdated(entry.orders()))),

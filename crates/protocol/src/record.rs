@@ -306,7 +306,7 @@ impl RunRecord {
         FileName::of_submission(self.facts.submission)
     }
 
-    /// Its name instead, if it is too large for the catalog.
+    /// Its name instead, if it is too large for the catalog or has values of rows.
     pub fn large_submission_file(&self) -> FileName {
         FileName::irreplaceable(self.facts.submission)
     }

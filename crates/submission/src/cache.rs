@@ -29,10 +29,10 @@ impl Submissions {
     }
 
     /// See [`SubmissionStore::save`]. `bytes` is the submission's encoded form.
-    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<(), String> {
-        self.stored.save(record, bytes).await?;
+    pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<Bytes, String> {
+        let for_catalog = self.stored.save(record, bytes, submission.may_have_values()).await?;
         self.remember(record.facts.submission, submission, bytes.len());
-        Ok(())
+        Ok(for_catalog)
     }
 
     /// The run's submission, or why it cannot be had.

@@ -36,6 +36,7 @@ mod sources;
 mod submission;
 mod sweep_width;
 mod tuning;
+mod values;
 
 pub use baton_sql::{EDITION, ONLY_STARTS, type_name};
 

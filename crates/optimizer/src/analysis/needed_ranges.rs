@@ -63,12 +63,22 @@ fn inequality(expr: &Expr) -> Option<(&Expr, &Expr)> {
 }
 
 /// An end that has no constant in its half of the range moves out to the next constant, or as far as it can. Only a
-/// condition that keeps most rows can tell the difference, and it is then taken to keep all.
+/// condition that keeps most rows can tell the difference, and it is then taken to keep all. Any other end is
+/// put at a round distance from its constant, so that it has none of the extreme's digits.
 fn widened((low, high): (i64, i64), constants: &[f64]) -> (i64, i64) {
     let middle = f64::midpoint(low as f64, high as f64);
     let below = constants.iter().filter(|it| **it <= middle).map(|it| it.floor() as i64).max();
     let above = constants.iter().filter(|it| **it >= middle).map(|it| it.ceil() as i64).min();
-    (below.unwrap_or(i64::MIN).min(low), above.unwrap_or(i64::MAX).max(high))
+    (
+        below.map_or(i64::MIN, |it| it.saturating_sub_unsigned(rounded_up(it.abs_diff(it.min(low))))),
+        above.map_or(i64::MAX, |it| it.saturating_add_unsigned(rounded_up(it.abs_diff(it.max(high))))),
+    )
+}
+
+/// To two binary digits.
+fn rounded_up(distance: u64) -> u64 {
+    let step = 1 << distance.max(2).ilog2().saturating_sub(1);
+    distance.checked_next_multiple_of(step).unwrap_or(u64::MAX)
 }
 
 #[test]
@@ -76,7 +86,7 @@ fn an_end_is_kept_only_for_a_constant_in_its_half() {
     let range = (1000, 2000);
     assert_eq!(widened(range, &[0.0]), (0, i64::MAX));
     assert_eq!(widened(range, &[0.0, 10.0, 5000.0, 9000.0]), (10, 5000));
-    assert_eq!(widened(range, &[0.0, 1100.0]), (1000, i64::MAX));
-    assert_eq!(widened(range, &[1900.0]), (i64::MIN, 2000));
-    assert_eq!(widened(range, &[1100.0, 1900.0]), range);
+    assert_eq!(widened(range, &[0.0, 1100.0]), (1100 - 128, i64::MAX));
+    assert_eq!(widened(range, &[1900.0]), (i64::MIN, 1900 + 128));
+    assert_eq!(widened(range, &[1100.0, 1850.0]), (1100 - 128, 1850 + 192));
 }

@@ -1,0 +1,94 @@
+"""No value of a row is in the catalog."""
+
+import contextlib
+
+import lightgbm
+import pandas as pd
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+
+from harness.command import find
+from harness.secured import SecuredCluster
+from harness.small_runs import SmallRuns
+
+NAMES = ["Zabrowski", "Abernathy"]
+
+
+@pytest.fixture
+def runs(tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        yield SmallRuns(cluster, tmp_path)
+
+
+def reading(source, query="SELECT count(*) AS n FROM t"):
+    return {"inputs": {"t": source}, "loop": {"iterations": 2}, "steps": {"s": query}, "sinks": {"out": {"from": "s"}}}
+
+
+def in_catalog(cluster):
+    contents = b""
+    for file in (file for node in cluster.nodes("catalog") for file in find(node["dir"], "**")):
+        with contextlib.suppress(OSError):
+            contents += file.read_bytes()
+    return contents
+
+
+def has_a_name(cluster):
+    return any(name.encode() in in_catalog(cluster) for name in NAMES)
+
+
+def test_a_submission_without_values_is_in_the_catalog(runs):
+    (runs.data / "t.csv").write_text(f"name,paid\n{NAMES[0]},1\n")
+    runs.finish(reading("t.csv", query := "SELECT sum(paid) AS n FROM t"))
+    assert query.encode() in in_catalog(runs.cluster) and not has_a_name(runs.cluster)
+
+
+def test_the_catalog_has_no_category_of_a_model(runs):
+    runs.put("t.parquet", {"name": ["Joe"]})
+    rows = lightgbm.Dataset(pd.DataFrame({"name": pd.Categorical(NAMES * 100)}), [1, 0] * 100)
+    lightgbm.train({"verbose": -1, "num_threads": 1}, rows, 3).save_model(runs.data / "model.txt")
+    runs.finish(reading("t.parquet", "SELECT predict(m, name) AS risk FROM t") | {"models": {"m": "model.txt"}})
+    assert not has_a_name(runs.cluster)
+
+
+def test_the_catalog_has_no_key_of_a_why_not(runs):
+    runs.put("t.parquet", {"name": NAMES, "n": [2, 1]})
+    run = runs.finish(reading("t.parquet", "SELECT * FROM t WHERE n % 2 = 1"))
+    runs.cluster.command("why", run, "out", f"name={NAMES[0]}", "--not")
+    assert not has_a_name(runs.cluster)
+
+
+def test_the_catalog_has_no_first_row_of_a_csv_file(runs):
+    (runs.data / "t.csv").write_text("".join(f"{name},arson\n" for name in NAMES))
+    runs.cluster.command("submit", runs.file(reading("t.csv")), "--data", runs.data, check=False)
+    assert not has_a_name(runs.cluster)
+
+
+def test_the_catalog_has_no_extreme_of_a_column(runs):
+    def varint(number):
+        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+    most = 987_654_321_500
+    runs.put("t.parquet", {"cents": [most - 500, most, most - 400]})
+    runs.finish(reading("t.parquet", f"SELECT count(*) AS n FROM t WHERE cents > {most - 150}"))
+    contents, near = in_catalog(runs.cluster), range(most - 20, most + 21)
+    assert not [n for n in near if any(it in contents for it in (varint(2 * n), n.to_bytes(8), b"%d" % n))]
+
+
+@pytest.mark.parametrize("kind", ["delta", "folder"])
+def test_the_catalog_has_no_partitions_value_even_after_a_restore(runs, kind, tmp_path):
+    if kind == "delta":
+        write_deltalake(runs.data / "t", pa.table({"name": NAMES, "n": [1, 2]}), partition_by=["name"])
+    else:
+        for name in NAMES:
+            runs.put(f"t/name={name}/a.parquet", {"n": [1]})
+    run = runs.finish(reading("t/", "SELECT count(*) AS n FROM t WHERE name > 'R'"))
+    assert not has_a_name(runs.cluster)
+    runs.cluster.command("backup", "--to", tmp_path / "backup")
+    (tmp_path / "new").mkdir()
+    with SecuredCluster(tmp_path / "new", 2, more_roots=[runs.data]) as new:
+        new.command("restore", "--from", tmp_path / "backup")
+        fork = new.command("fork", run, "--at", 1).stdout.strip()
+        new.command("status", fork, "--follow")
+        assert new.command("table", fork, "sinks/out", "--format", "csv").stdout.split()[-1] == "2,1"
+        assert not has_a_name(new)
