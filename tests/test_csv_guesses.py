@@ -243,6 +243,8 @@ def with_x(*batches):
         ("12.55", "12.5 7.0", DISTINCT, [1, 2]),
         ("12.5", "100 7.50", "SELECT count(*) FROM t WHERE x = 100", [0, 1]),
         ("0.5", "2.5 2.50", "SELECT sum(x) FROM t WHERE x > 0.1", [0.5, 5]),
+        ("12.5 100.0 3.25", "70 200", DISTINCT, [3, 2]),
+        ("12.50 100.00", "70.25 0 3.00", DISTINCT, [2, 3]),
         ("5 6", "5.0 -7.0", "SELECT sum(DISTINCT x) FROM t", [11, -2]),
         ("pending", "9 100", DISTINCT, [1, 2]),
         ("V70 E11", "250 4019", "SELECT max(x) FROM t", ["V70", "4019"]),
@@ -449,6 +451,19 @@ def test_totals_can_be_left_out_in_any_way_and_a_last_kind_is_none(text, rest, c
 def test_a_last_row_that_adds_up_needs_no_label(text, condition, cluster, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, {"t.csv": text}, SUM))
     assert rows(cluster, *write(tmp_path, {"t.csv": text}, f"{SUM} WHERE {condition}")) == [(600,)]
+
+
+@pytest.mark.parametrize("kind", ["Total loss", "Total"])
+def test_a_claim_with_an_id_is_no_total_of_those_around_it(kind, cluster, tmp_path):
+    batch = f"id,paid,loss\nC-2,500,Glass\nC-3,2000,{kind}\nC-4,1500,Theft\n"
+    assert rows(cluster, *stream(tmp_path, [batch] * 2, SUM)) == [(4000,)] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="any test of the empty column excuses the row, and so does another blank there")
+@pytest.mark.parametrize(("kind", "more"), [("Fire", ", count(*) FILTER (WHERE kind = 'Fire')"), ("", "")])
+def test_a_row_without_a_label_is_refused_until_it_is_left_out(kind, more, tmp_path):
+    found = {"t.csv": f"kind,paid\nGlass,100\n{kind},250\nTheft,300\n,650\n"}
+    assert "row of totals" in refusal(*write(tmp_path, found, f"SELECT sum(paid){more} FROM t"))
 
 
 def test_a_join_leaves_out_the_totals_of_both_sides(cluster, tmp_path):

@@ -323,3 +323,11 @@ def test_a_union_with_text_does_not_count_a_uuid_twice(connected, database):
     steps = {"totals": "SELECT count(DISTINCT id) AS total FROM (SELECT id FROM t UNION ALL SELECT s FROM t)"}
     run = connected.cluster.submit(connected.workflow({"t": table("spelt")}, steps), connected.root)
     assert connected.cluster.command("status", run, "--follow", check=False).returncode or connected.totals(run) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R2-N-postgres-a-cast-uuid-fails-a-join")
+def test_a_uuid_that_is_cast_to_text_is_compared_as_text(connected, database):
+    database.query(f"CREATE TABLE hashed AS SELECT '{UUID}'::uuid AS id, md5('a') AS s")
+    steps = {"totals": "SELECT count(*) AS total FROM t WHERE CAST(id AS TEXT) = s"}
+    run = connected.cluster.submit(connected.workflow({"t": table("hashed")}, steps), connected.root)
+    assert connected.cluster.command("status", run, "--follow", check=False).returncode == 0

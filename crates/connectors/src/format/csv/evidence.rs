@@ -354,6 +354,8 @@ impl Spellings {
         for (own, earlier) in self.scales_by_need.iter_mut().zip(by_need) {
             (*own, self.scales) = (*own | earlier, self.scales | earlier);
         }
+        // One program writes `70` on one day and `70.0` on another.
+        self.scales_by_need[0] = 0;
     }
 
     fn has_twins(&self) -> bool {

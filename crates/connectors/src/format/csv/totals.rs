@@ -192,6 +192,8 @@ struct Label {
     last_row: u64,
     /// Whether some row has a value before it.
     is_inside: bool,
+    /// Whether some row has another text, such as an id or a date.
+    is_described: bool,
     /// The other fields that have it in all of its rows.
     also_in: Option<Vec<usize>>,
     /// By field, over its rows.
@@ -229,6 +231,9 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
                     let label = seen.labels.entry(text.into()).or_default();
                     (label.rows, label.last_row) = (label.rows + 1, rows);
                     label.is_inside |= first.is_some_and(|first| first < at);
+                    let mut fields = sheet.columns.iter().map(|column| value(column).trim()).zip(&numbers);
+                    label.is_described |=
+                        fields.any(|(it, number)| *number == [None; 2] && !is_silent(it) && !is_label(it));
                     add_row(&mut label.sums, &numbers);
                     let others = || (0..sheet.columns.len()).filter(|&other| other != at).collect();
                     let is_same = |other: &usize| value(&sheet.columns[*other]) == text;
@@ -278,10 +283,11 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
             // Where no field speaks against it, only flags are put down to chance.
             let is_unanimous =
                 any(&|sum, _| sum.largest > 1.0) && !any(&|sum, all| sum.total != 0.0 && !sum.sums_up(all));
+            let may_follow_amounts = !label.is_described && (is_bare(text) || is_label(&own.last));
             if all_sum_up
                 || any(&is_sum)
-                || on_the_left(&label.sums, is_bare(text))
-                || on_the_left(&own.labelled, false)
+                || (may_follow_amounts
+                    && (on_the_left(&label.sums, is_bare(text)) || on_the_left(&own.labelled, false)))
                 || (is_bare(text) && is_unanimous)
                 || (is_placed && spec.declared(column).is_none())
             {
