@@ -117,10 +117,23 @@ def test_a_column_of_an_earlier_query_gives_what_its_expression_would(rows, inne
     assert rows(f"SELECT {outer} AS v FROM (SELECT {inner} AS v FROM t WHERE id = 0)") == {"v": [value]}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md")
-@pytest.mark.parametrize("item", ["floor(i)", "max(floor(i))", "first_value(floor(i)) OVER ()"])
-def test_so_does_a_key_an_aggregate_or_a_window(rows, item):
-    assert rows(f"SELECT {item} / 2 AS v FROM t WHERE id = 0 GROUP BY floor(i)") == {"v": [3.5]}
+@pytest.mark.parametrize(
+    ("item", "grouping"),
+    [
+        ("floor(i)", "GROUP BY floor(i)"),
+        ("max(floor(i))", ""),
+        ("first_value(floor(i)) OVER ()", ""),
+        pytest.param(
+            "first_value(floor(i)) OVER ()",
+            "GROUP BY floor(i)",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md"
+            ),
+        ),
+    ],
+)
+def test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer(rows, item, grouping):
+    assert rows(f"SELECT {item} / 2 AS v FROM t WHERE id = 0 {grouping}") == {"v": [3.5]}
 
 
 EVENING = "(TIMESTAMP '2024-11-03 23:30' + id * INTERVAL '1 hour') AT TIME ZONE 'America/New_York'"

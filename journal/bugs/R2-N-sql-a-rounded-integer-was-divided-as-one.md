@@ -6,7 +6,8 @@
 
 **Cause.** `round`, `floor`, `ceil` and `trunc` keep an integer's type here. In PostgreSQL they do not, and DuckDB's `/` never truncates.
 
-**Fix.** Such an integer has an origin of its own, which makes a quotient a `DOUBLE`.
+**Fix.** Such an integer has an origin of its own, which makes a quotient a `DOUBLE`. The review of this fix found it lost in a key of `GROUP BY`, an aggregate and a window function, which
+keep it too: `test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer`.
 
 **Test.** Near the end of `tests/peers/expressions/numbers.sql`.
 

@@ -8,6 +8,7 @@ mod items;
 mod meeting;
 mod operand;
 mod planner;
+mod rounded;
 mod untyped;
 
 use std::sync::Arc;
@@ -34,8 +35,10 @@ fn in_operator(operator: LogicalPlan, tables: &mut Vec<DFSchemaRef>) -> Result<T
     let below = operator
         .map_children(|input| in_operator(input, tables))?
         .transform_data(|operator| operator.map_subqueries(|subquery| in_operator(subquery, tables)))?;
+    let inputs = Vec::from_iter(below.data.inputs().into_iter().cloned());
     let own = restate_operator(below.data, &|expr, schema| {
-        let typed = in_expression(with_outer_types(expr.clone(), tables)?, schema)?;
+        let written = inputs.iter().try_fold(expr.clone(), rounded::show_roundings)?;
+        let typed = in_expression(with_outer_types(written, tables)?, schema)?;
         let has_changed = typed != expr;
         Ok(Transformed::new_transformed(typed, has_changed))
     })?;
