@@ -173,6 +173,18 @@ def test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row(s
         assert database.query("SELECT note FROM notes") == [("a\ufffd\ufffd",)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: R2-K8-delivery-changed-values")
+@pytest.mark.parametrize(
+    ("value", "exact"),
+    [("arrow_cast(1000001001, 'Timestamp(Nanosecond, None)')", "1.000001001"), ("'a' || chr(0)", "a\0")],
+    ids=["a nanosecond", "U+0000"],
+)
+def test_such_a_value_never_arrives_changed(value, exact, site, database, tmp_path):
+    with site("a") as a:
+        a.wait_for_delivery(send(a, tmp_path, "odd", f"SELECT {value} AS x"))
+    assert all(exact in text for (text,) in database.query("SELECT x::text FROM odd"))
+
+
 def test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change(site, database, tmp_path):
     database.query(
         f"CREATE TABLE behind ({ADDED}, x numeric(10, 2));"

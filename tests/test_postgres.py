@@ -221,16 +221,23 @@ def test_a_hung_host_does_not_multiply_the_sessions_on_a_database_with_several_a
             wait_for("the rows", all_delivered)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-slow-logins-overlap")
+@pytest.mark.xfail(strict=True, reason="a known issue: N-delivery-slow-logins-overlap")
 def test_nor_does_an_address_that_hangs_at_the_end_of_a_login(database, tmp_path):
     def all_delivered():
         assert len(database.query("SELECT FROM pg_stat_activity WHERE application_name LIKE 'baton%'")) <= 5 + 1
         return all(len(database.query("SELECT FROM queue WHERE _run = %s", run)) for run in runs)
 
     with narrow_path(database.port, lambda chunk: b"transaction_read_only" in chunk) as port:
-        url = database.url.replace("@localhost", f"@127.0.0.1:{port},localhost")
+        # The path must be able to read the question.
+        url = database.url.replace("@localhost", f"@127.0.0.1:{port},localhost") + "?sslmode=disable"
         with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=url) as cluster:
-            runs = [send(cluster, tmp_path, "queue", "SELECT 7 AS id") for _ in range(6)]
+            cluster.command("status", send(cluster, tmp_path, "queue", "SELECT 7 AS id"), "--follow")
+            # However slowly they are submitted, the runs are found to be behind at one moment.
+            with database.connect() as session:
+                session.execute("BEGIN; LOCK TABLE baton_progress")
+                runs = [send(cluster, tmp_path, "queue", "SELECT 7 AS id") for _ in range(6)]
+                for run in runs:
+                    cluster.wait_for_phase(run, "finished")
             wait_for("the rows", all_delivered)
 
 
@@ -483,13 +490,14 @@ def test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction(database,
             database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue: N-delivery-a-fourth-silent-cut-in-one-version")
+@pytest.mark.xfail(strict=True, reason="a known issue: N-delivery-a-fourth-silent-cut-in-one-version")
 def test_also_if_that_happens_four_times_in_one_version(database, tmp_path):
     at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
     database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
     with two_paths(database, tmp_path) as (cluster, paths):
         fed_run(cluster, tmp_path).advance(1)
-        for _ in range(4):
+        # On a slow host the first 30 s of holding back may be nearly over by the fourth cut. Later waits are longer.
+        for _ in range(8):
             (copier,) = wait_for("the copy", lambda: database.query(at_gate))
             break_the_writers_path(cluster, paths, BreakablePath.silence, 22)
             database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)

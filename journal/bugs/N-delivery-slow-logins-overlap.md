@@ -15,3 +15,4 @@ limits only the logins that have succeeded. A URL that names each database once 
 
 **Attempts.** None was built. Trying the hosts in turn would bring back the worse bug, that a delivery is never confirmed. The driver does not tell how far
 a login has come. The later login could be closed at once and repeated afterwards, but the two would still overlap for a moment.
+One session could race the hosts while the others wait for its choice, but beside four open sessions its two logins would still make six.

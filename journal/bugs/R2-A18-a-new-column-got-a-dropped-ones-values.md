@@ -11,9 +11,9 @@ that without a name mapping, a column of such a file was NULL once it had been r
 tried.
 
 **Fix.** An Iceberg column lists its exact names: those of the mapping, or else all that it has had. If there is no
-mapping and another column has had one of them, a file without ids that has that name is an error.
+mapping, and it has had several or another column has had one of them, a file without ids that has that name is an error.
 
 **Test.** `tests/lake/test_lookups.py::test_a_new_column_has_no_values_of_a_dropped_one_in_other_capitals`,
-`test_without_ids_and_a_mapping_a_name_counts_only_if_no_other_column_has_had_it`.
+`test_without_ids_and_a_mapping_a_name_counts_only_if_it_has_never_changed`.
 
 **Cost.** Iceberg tables get other keys in the cache, and are read once more.

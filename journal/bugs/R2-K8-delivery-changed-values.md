@@ -1,6 +1,6 @@
 # K8: Delivery changed values in silence
 
-**State:** fixed.
+**State:** fixed, but nanoseconds and U+0000 still arrive changed.
 
 **Found by.** The project's own documents admitted it. The first independent check of the connectors found the last three.
 
@@ -15,6 +15,7 @@ In the other cases delivery waits, and names the column. Columns that a view may
 
 **Test.** `tests/test_delivery_histories.py::test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row`,
 `tests/test_delivery_histories.py::test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change`.
+`test_such_a_value_never_arrives_changed` is expected to fail.
 
 **Cost.** PostgreSQL holds neither nanoseconds nor U+0000, so those still arrive changed, though not in silence.
 

@@ -63,10 +63,15 @@ def old_versions_go_and_no_run_fails(record):
 
 
 def what_is_computed_again_comes_out_the_same(record):
-    """Cuts cannot be computed again. With one spare machine they are on three, which may all be down."""
+    """Cuts cannot be computed again. With one spare machine they are on three, which may all be down for a while."""
+    last = {event["run"]: json.loads(event["value"])["saved_version"] for event in record.answered("status")}
+    # These are cancelled within seconds, perhaps before the machines return.
+    forks = {event["run"] for event in record.answered("fork")}
     for event in (event for event in record.answered("status") if "came out differently" in event["value"]):
-        if not re.search(r"no answer from (worker-\d+, ){3}", reason := json.loads(event["value"])["reason"]):
-            yield reason, event
+        status = json.loads(event["value"])
+        goes_on = event["run"] in forks or last[event["run"]] > status["saved_version"]
+        if not (goes_on and re.search(r"no answer from (worker-\d+, ){3}", status["reason"])):
+            yield status["reason"], event
 
 
 def each_committed_record_is_read_once(record):

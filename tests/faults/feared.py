@@ -159,17 +159,22 @@ def kill_with_markers_in_flight(folder, phase, kill_coordinator, cache, *, worke
         frozen = next(worker for worker in fleet.workers if worker is not coordinator)
 
         with _checkpoint_held(fleet, run, coordinator, phase):
+            before = trace.ends(fleet.workers)
             frozen.pause()
             frozen_at = time.time()
             run.feed(run.last)
 
             def in_flight():
-                sent = trace.events(fleet.workers, run.id, "marker_sent", mentioning=f'"to":"{frozen.name}"')
+                sent = trace.events(
+                    fleet.workers, run.id, "marker_sent", mentioning=f'"to":"{frozen.name}"', after=before
+                )
                 return sum(event["time"] > frozen_at and event["to"] == frozen.name for event in sent)
 
-            wait_for("200 markers to be in flight", lambda: in_flight() >= 200, timeout=20)
+            markers = wait_for(
+                "200 markers to be in flight", lambda: (count := in_flight()) >= 200 and count, timeout=20
+            )
             assert _phase_of_21(run, coordinator) == phase
-            markers, killed_at = in_flight(), time.time()
+            killed_at = time.time()
             (coordinator if kill_coordinator else frozen).kill()
             if kill_coordinator:
                 frozen.wake()

@@ -24,6 +24,11 @@ def status(saved, oldest, **more):
     return {"value": json.dumps({"phase": "running", "saved_version": saved, "oldest_version": oldest} | more)}
 
 
+def lacking_cuts(saved, oldest, silent):
+    names = "".join(f"worker-{number}, " for number in range(silent))
+    return status(saved, oldest, reason=f"no answer from {names}which may have a copy; they came out differently")
+
+
 RECORD = {
     "submit": {"op": "submit"},
     "commit": {"op": "commit", "ids": [7]},
@@ -41,6 +46,8 @@ TAMPERINGS = [
     ("queue", table(2), endless.a_reader_gets_what_is_retained_and_a_database_everything),
     ("late", status(LAST, 1), endless.old_versions_go_and_no_run_fails),
     ("early", status(1, 1, reason="they came out differently"), endless.what_is_computed_again_comes_out_the_same),
+    ("early", lacking_cuts(1, 1, silent=2), endless.what_is_computed_again_comes_out_the_same),
+    ("late", lacking_cuts(LAST, 401, silent=3), endless.what_is_computed_again_comes_out_the_same),
     ("commit", {"op": "abort"}, endless.each_committed_record_is_read_once),
     ("commit", {"ids": [7, 8]}, endless.each_committed_record_is_read_once),
     ("queue", table(tallies=(2, "7:1")), endless.each_version_follows_from_those_before),
@@ -58,6 +65,7 @@ def broken(record):
 
 def test_a_right_record_passes():
     assert not broken(RECORD)
+    assert not broken(RECORD | {"early": RECORD["early"] | lacking_cuts(1, 1, silent=3)})
 
 
 @pytest.mark.parametrize(("line", "change", "promise"), TAMPERINGS)

@@ -875,7 +875,9 @@ def test_a_copy_of_many_pages_outlives_the_catalog(tmp_path):
         assert json.loads(fleet.command("show", runs[0], "--json").stdout)["workflow"] == workflow.read_text()
 
 
-def test_a_run_that_has_gone_on_without_an_amendment_stops_and_says_so_when_its_witness_returns(tmp_path):
+@contextlib.contextmanager
+def gone_on_without_an_amendment(tmp_path, through):
+    """A fleet whose `run` has got so far on old disks. Only its second worker, which is down, has the amendment."""
     with Cofounded(tmp_path, spares=1, members=1) as fleet:
         first, second = fleet.workers
         feed(tmp_path, 1)
@@ -885,7 +887,12 @@ def test_a_run_that_has_gone_on_without_an_amendment_stops_and_says_so_when_its_
         fleet.replace_cofounder([second])
         amend(fleet, tmp_path, "run")
         fleet.restore_founders()
-        feed(tmp_path, 2, 3)
-        wait_for("version 3", lambda: '"saved_version":3' in ask(fleet, [first], "status", "run").stdout)
-        second.start()
+        feed(tmp_path, *range(2, through + 1))
+        wait_for("that version", lambda: f'"saved_version":{through}' in ask(fleet, [first], "status", "run").stdout)
+        yield fleet
+
+
+def test_a_run_that_has_gone_on_without_an_amendment_stops_and_says_so_when_its_witness_returns(tmp_path):
+    with gone_on_without_an_amendment(tmp_path, through=3) as fleet:
+        fleet.workers[1].start()
         fleet.wait_for_pause("run", "an amendment may be lost")

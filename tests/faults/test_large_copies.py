@@ -1,12 +1,13 @@
 """A huge row is not copied where that would hold up the answers to probes. `large_copies.c` tells who copies what."""
 
+import itertools
+
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 import yaml
 
 import oracle
-from harness import Cluster
+from harness import Cluster, wait_for
 
 from .fleet import preloaded
 
@@ -27,13 +28,17 @@ def test_the_sender_of_a_huge_row_copies_it_on_no_thread_that_answers_probes(cac
     pq.write_table(pa.table({"id": range(100)}), tmp_path / "claims.parquet")
     (tmp_path / "workflow.yaml").write_text(yaml.safe_dump(WORKFLOW))
     variables = preloaded(cache, "large_copies") | {"BATON_CACHE_DISK": "0"}
-    with Cluster(tmp_path / "cluster", 2, "--memory", "2GiB", **variables) as cluster:
-        run = cluster.submit(tmp_path / "workflow.yaml", tmp_path)
-        cluster.command("results", run, "--out", tmp_path / "got", "--follow")
-        status = cluster.status(run)
-    assert oracle.read_output(tmp_path / "got")["sinks/out"]["id"].to_pylist() == [7, 77]
-    if status["epoch"] > 1 or len(status["workers"]) < 2:
-        pytest.skip("the host has held a worker up, so the row may have gone both ways, or neither")
+    folders = (tmp_path / str(number) for number in itertools.count())
 
-    logs = [file.read_text() for file in (cluster.folder / "logs").glob("worker-*")]
+    def logs_of_a_calm_run():
+        """If the host holds a worker up, the row may go both ways, or neither."""
+        with Cluster((folder := next(folders)) / "cluster", 2, "--memory", "2GiB", **variables) as cluster:
+            run = cluster.submit(tmp_path / "workflow.yaml", tmp_path)
+            cluster.command("results", run, "--out", folder / "got", "--follow")
+            status = cluster.status(run)
+        assert oracle.read_output(folder / "got")["sinks/out"]["id"].to_pylist() == [7, 77]
+        is_calm = status["epoch"] == 1 and len(status["workers"]) == 2
+        return is_calm and [file.read_text() for file in (cluster.folder / "logs").glob("worker-*")]
+
+    logs = wait_for("a run of one epoch on both workers", logs_of_a_calm_run)
     assert sorted("a large copy on baton-io" in log for log in logs) == [False, True]

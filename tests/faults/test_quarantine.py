@@ -3,6 +3,9 @@
 import dataclasses
 import signal
 import subprocess
+import threading
+import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -174,6 +177,18 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
     def delivered(run):
         return fleet.status(run.id)["deliveries"][0]["version"]
 
+    def took_over_at(worker):
+        lines = [line for line in worker.log.read_text().splitlines() if "this worker delivers" in line]
+        return datetime.fromisoformat(lines[-1].split()[0]).timestamp()
+
+    def crashed_at(worker):
+        return (worker.dir / ".crash").stat().st_mtime
+
+    def note_end(worker):
+        worker.process.wait()
+        ended_at[worker] = time.time()
+
+    ended_at = {}
     copy = 'COPY "deadly" (_run, _uid, _version, _row, "id", "cents") FROM STDIN'
     with (
         Postgres() as database,
@@ -181,6 +196,8 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
     ):
         bad, innocent = fleet.fed_run("bad", to_table("deadly")), fleet.fed_run("innocent", to_table("harmless"))
         wait_for("the first delivery", lambda: delivered(bad) == 1)
+        for worker in fleet.workers:
+            threading.Thread(target=note_end, args=[worker], daemon=True).start()
         with database.connect() as session:
             session.execute("BEGIN; LOCK TABLE deadly")
             bad.finish()
@@ -190,6 +207,11 @@ def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_re
         innocent.finish()
         wait_for("the innocent run's rows", lambda: delivered(innocent) == innocent.last)
         assert fleet.count_deaths() == [signal.SIGABRT] * 2 and delivered(bad) == 1
+        # A sink writer that knows of one crash gives the last writer time to report another, or that would cost a third
+        # worker. A process that has ended within 2 s of its crash has not given up on its report.
+        first, second = sorted((worker for worker in fleet.workers if not worker.process), key=crashed_at)
+        if ended_at[first] < min(crashed_at(first) + 2, took_over_at(second)):
+            assert crashed_at(second) - took_over_at(second) > 4
         fleet.resume_harmless(bad)
         wait_for("the resumed run's rows", lambda: delivered(bad) == bad.last)
 

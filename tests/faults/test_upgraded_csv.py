@@ -1,10 +1,8 @@
 """CSV streams that the release before has begun."""
 
-from harness import baton
 from harness.queries import rows_of, write
 
-from .fleet import Fleet
-from .test_upgrades import upgrade
+from .test_upgrades import fleet_of, submit_and_fork_in_mid_upgrade, upgrade
 
 TEXT = "paid;weight;seen\n1.250,50;0,5;04.03.2024 10:00:00.5\n2;1,250;04.03.2024 10:00:00.25\n"
 
@@ -17,10 +15,7 @@ def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, 
         options = {"path": "{iteration}/", **options}
         return write(tmp_path, batch, "SELECT paid, weight FROM t", options, loop={"iterations": 3})
 
-    fleet = Fleet(tmp_path, 4, members=1)
-    for node in fleet.nodes:
-        node.binary = earlier
-    with fleet:
+    with fleet_of(earlier, tmp_path) as fleet:
         plain = fleet.submit(*feed(1))
         changed = {
             "`%f`": fleet.submit(*feed(None, csv={"date_format": "%d.%m.%Y %H:%M:%S.%f"})),
@@ -28,13 +23,7 @@ def test_a_csv_stream_goes_on_unless_its_options_have_another_meaning(tmp_path, 
         }
         for run in (plain, *changed.values()):
             fleet.wait_for_version(run, 1)
-        upgrade(fleet, fleet.workers[:1])
-        # The older workers read what this release has pinned.
-        workflow, data = feed(None)
-        later = baton("submit", workflow, "--data", data, "--cluster", fleet.workers[0].address).stdout.strip()
-        fleet.wait_for_version(later, 1)
-        fork = baton("fork", later, "--at", 1, "--cluster", fleet.workers[1].address).stdout.strip()
-        upgrade(fleet, fleet.workers[1:])
+        later, fork = submit_and_fork_in_mid_upgrade(fleet, *feed(None))
         feed(2)
         feed(3)
         for run in (plain, later):
@@ -56,10 +45,7 @@ def test_only_a_column_of_fractions_stands_in_for_signs_that_are_not_on_record(t
         batch = {f"{version}/a.csv": streams[name][version - 1], f"{version}/_SUCCESS": ""}
         return write(tmp_path / name, batch, "SELECT weight FROM t", {"path": "{iteration}/"}, loop={"iterations": 2})
 
-    fleet = Fleet(tmp_path, 4, members=1)
-    for node in fleet.nodes:
-        node.binary = earlier
-    with fleet:
+    with fleet_of(earlier, tmp_path) as fleet:
         runs = {name: fleet.submit(*feed(name, 1)) for name in streams}
         for run in runs.values():
             fleet.wait_for_version(run, 1)

@@ -1,11 +1,9 @@
 """Runs that refresh a PostgreSQL table through a rolling upgrade."""
 
-from harness import baton
 from harness.postgres import Postgres
 from harness.queries import rows_of, write
 
-from .fleet import Fleet
-from .test_upgrades import upgrade
+from .test_upgrades import fleet_of, submit_and_fork_in_mid_upgrade
 
 LIMITS = """CREATE TABLE limits AS
     SELECT 12.50 AS amount, gen_random_uuid() AS id, '{}'::jsonb AS doc, '10.0.0.1'::inet AS ip"""
@@ -20,20 +18,11 @@ def test_a_refreshing_run_goes_on_unless_it_reads_an_inet(tmp_path, earlier):
 
     with Postgres() as database:
         database.query(LIMITS)
-        fleet = Fleet(tmp_path, 4, members=1, BATON_POSTGRES_CLAIMS=database.url)
-        for node in fleet.nodes:
-            node.binary = earlier
-        with fleet:
+        with fleet_of(earlier, tmp_path, BATON_POSTGRES_CLAIMS=database.url) as fleet:
             plain, masked = fleet.submit(*feed(1)), fleet.submit(*feed(None, "ip"))
             for run in plain, masked:
                 fleet.wait_for_version(run, 1)
-            upgrade(fleet, fleet.workers[:1])
-            # The older workers read what this release has pinned.
-            workflow, data = feed(None)
-            later = baton("submit", workflow, "--data", data, "--cluster", fleet.workers[0].address).stdout.strip()
-            fleet.wait_for_version(later, 1)
-            fork = baton("fork", later, "--at", 1, "--cluster", fleet.workers[1].address).stdout.strip()
-            upgrade(fleet, fleet.workers[1:])
+            later, fork = submit_and_fork_in_mid_upgrade(fleet, *feed(None))
             feed(2)
             feed(3)
             for run in plain, later:

@@ -18,12 +18,16 @@ sinks: {out: {from: s}}
 LISTED, UNLISTED = "strpos('a,b', code)", "strpos('a,b', with_metadata(code, 'a', 'b'))"
 
 
+def fleet_of(binary, folder, **variables):
+    fleet = Fleet(folder, 4, members=1, **variables)
+    for node in fleet.nodes:
+        node.binary = binary
+    return fleet
+
+
 @pytest.fixture
 def fleet(tmp_path, earlier):
-    fleet = Fleet(tmp_path, 4, members=1)
-    for node in fleet.nodes:
-        node.binary = earlier
-    return fleet
+    return fleet_of(earlier, tmp_path)
 
 
 def upgrade(fleet, nodes):
@@ -32,6 +36,16 @@ def upgrade(fleet, nodes):
         node.binary = BATON
         node.start()
         fleet.wait_for_member(node) if node in fleet.members else fleet.wait_until_ready([node])
+
+
+def submit_and_fork_in_mid_upgrade(fleet, workflow, data):
+    """Upgrades all workers, and gives both runs. Meanwhile the older workers read what this release has pinned."""
+    upgrade(fleet, fleet.workers[:1])
+    run = baton("submit", workflow, "--data", data, "--cluster", fleet.workers[0].address).stdout.strip()
+    fleet.wait_for_version(run, 1)
+    fork = baton("fork", run, "--at", 1, "--cluster", fleet.workers[1].address).stdout.strip()
+    upgrade(fleet, fleet.workers[1:])
+    return run, fork
 
 
 def feed(fleet, *versions):

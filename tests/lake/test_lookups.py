@@ -164,8 +164,9 @@ def test_without_ids_and_a_mapping_a_name_counts_only_if_it_has_never_changed(fo
     assert read(folder_lake, newest(table)) == rows(old)
     table.update_schema().rename_column("score", "risk").commit()
     assert "schema.name-mapping.default" in folder_lake.refusal(newest(table))
-    table.update_schema().delete_column("risk").commit()
     table.update_schema().add_column("score", LongType()).commit()
+    assert "schema.name-mapping.default" in folder_lake.refusal(newest(table))
+    table.update_schema().delete_column("risk").commit()
     assert "schema.name-mapping.default" in folder_lake.refusal(newest(table))
 
 

@@ -162,6 +162,12 @@ def test_a_view_that_differs_each_time_is_not_rounded(connected, database):
         assert values(connected, "sampled", "SELECT CAST(paid AS VARCHAR) = written AS same FROM t") == [True]
 
 
+def test_nor_is_a_numeric_with_very_many_places(connected, database):
+    database.query("CREATE VIEW tiny AS SELECT 1e-30 AS paid; CREATE VIEW too_tiny AS SELECT 1e-80 AS paid")
+    assert values(connected, "tiny", "SELECT paid FROM t") == [Decimal("1e-30")]
+    assert "`paid`" in connected.refusal(table("too_tiny"))
+
+
 def test_a_plain_numeric_has_the_places_that_it_is_stored_with(connected, database):
     database.query("CREATE TABLE plain AS SELECT 1001::numeric AS id, 12000000.50 AS amount, 1.15 AS rate")
     for item in "'P-' || id", "amount || ''", "amount * amount", "amount * rate * rate * rate":

@@ -52,6 +52,12 @@ pub fn complete() -> String {
     COMPLETE.display().to_string()
 }
 
+/// Whether the batch of `day` has a row with these values.
+pub fn has_event(day: u64, region: &str, amount: &str) -> bool {
+    let mut files = (0..).map_while(|part| fs::read_to_string(COMPLETE.join(format!("days/{day}/{part}.csv"))).ok());
+    files.any(|file| file.lines().any(|row| row.split(',').skip(2).step_by(2).eq([region, amount])))
+}
+
 /// A data root whose stream arrives while the simulation runs.
 pub struct Arriving {
     root: PathBuf,

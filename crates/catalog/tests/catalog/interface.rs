@@ -1,6 +1,6 @@
 //! What every catalog must do.
 
-use baton_catalog::{Catalog, Entry, MAX_OPERATIONS, Range, Revision, Watch, Write, connect};
+use baton_catalog::{Catalog, Entry, MAX_OPERATIONS, Range, Revision, Unavailable, Watch, Write, connect};
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -45,9 +45,17 @@ async fn check(mut cluster: Cluster, all: &[usize]) {
 }
 
 /// A refusal is left in doubt if a member is half a second late with a copy of the request, so it is asked for again.
+async fn beyond_doubt<T>(write: impl AsyncFn() -> Result<T, Unavailable>) -> T {
+    until("the write is answered", async || match write().await {
+        Err(Unavailable(reason)) if reason.contains("in the middle of a write") => None,
+        answer => Some(answer.unwrap()),
+    })
+    .await
+}
+
 async fn is_refused(catalog: &dyn Catalog, expected: Option<Revision>) {
     let before = catalog.get("key").await.unwrap();
-    let answer = until("the swap is answered", async || catalog.swap("key", expected, "no".into()).await.ok()).await;
+    let answer = beyond_doubt(async || catalog.swap("key", expected, "no".into()).await).await;
     assert_eq!((answer, catalog.get("key").await.unwrap()), (None, before));
 }
 
@@ -118,7 +126,7 @@ async fn a_transaction_is_whole_and_its_keys_are_read_in_pages(catalog: &dyn Cat
     let puts = Vec::from_iter((0..MAX_OPERATIONS).map(|number| Write::put(key(number), vec![7; 8000], number as u64)));
     let absent = Vec::from_iter((0..MAX_OPERATIONS).map(|number| (key(number), None)));
     let unmet = [(key(0), None), (key(1), Some(1))];
-    assert!(!until("the transaction is answered", async || catalog.transact(&unmet, &puts).await.ok()).await);
+    assert!(!beyond_doubt(async || catalog.transact(&unmet, &puts).await).await);
     assert!(catalog.transact(&absent, &puts).await.unwrap());
 
     let removals = [Write::RemoveAt(key(3), 3), Write::RemoveAt(key(4), 5), Write::Remove(key(5))];

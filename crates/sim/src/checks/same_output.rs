@@ -2,12 +2,16 @@
 
 use arrow::util::pretty::pretty_format_batches;
 use baton_protocol::{
-    failure::{Failure, MESSAGE_OUT_OF_REACH, without_row},
+    failure::{Failure, MESSAGE_OUT_OF_REACH},
     view::{NamedTable, Phase, RunStatus},
 };
 
 use super::{Verdict, require, rows};
-use crate::{output::WholeVersion, workflows::Workflow};
+use crate::{
+    data,
+    output::WholeVersion,
+    workflows::{self, Workflow},
+};
 
 pub const RULE: &str = "promise 2, the same output";
 
@@ -42,14 +46,16 @@ pub fn check_full_message(status: &RunStatus) -> Verdict {
     Ok(())
 }
 
-/// All rows of `fails` fail at once, and the message may quote any. They differ only in the values of these two columns.
-fn for_any_row(message: &str) -> (&str, Vec<&str>) {
-    let cause = without_row(message);
-    let columns = message[cause.len()..].split(", ").map(|column| match column.split_once(" = ") {
-        Some((name, _)) if name.ends_with("region") || name.ends_with("amount") => name,
-        _ => column,
-    });
-    (cause, columns.collect())
+/// All rows of a batch of `fails` fail at once, and the message may quote any. Gives it without the two values in which
+/// they differ, provided that one of them has both.
+fn for_any_row(message: &str) -> Vec<&str> {
+    let mut parts = Vec::from_iter(message.split(", ").flat_map(|column| column.split(" = ")));
+    let value_of = |name| parts.windows(2).position(|pair| pair[0].ends_with(name)).map(|at| at + 1);
+    let (Some(region), Some(amount)) = (value_of("region"), value_of("amount")) else { return parts };
+    if data::has_event(workflows::named("fails").ending.1 + 1, parts[region], parts[amount]) {
+        (parts[region], parts[amount]) = ("any", "any");
+    }
+    parts
 }
 
 /// The full message of an error is a file, which faults may take out of reach. The status must then say so, and have
@@ -79,4 +85,13 @@ fn check_tables(place: &str, wanted: &[NamedTable], got: &[NamedTable]) -> Verdi
         require!(RULE, wanted == got, "{place}: {table} differs ({} rows, for {})", got.num_rows(), wanted.num_rows());
     }
     Ok(())
+}
+
+#[test]
+fn only_a_row_that_fails_may_be_quoted() {
+    let message =
+        |amount: u64| Some(format!("Divide by zero, in the row with region = 1, amount = {amount}, tick = 7"));
+    let (real, made_up): (Vec<_>, Vec<_>) = (0..1000).partition(|it: &u64| data::has_event(11, "1", &it.to_string()));
+    assert!(tells_the_same(&message(real[0]), &message(real[1])));
+    assert!(!tells_the_same(&message(real[0]), &message(made_up[0])));
 }
