@@ -227,7 +227,7 @@ def test_nor_does_an_address_that_hangs_at_the_end_of_a_login(database, tmp_path
         assert len(database.query("SELECT FROM pg_stat_activity WHERE application_name LIKE 'baton%'")) <= 5 + 1
         return all(len(database.query("SELECT FROM queue WHERE _run = %s", run)) for run in runs)
 
-    with narrow_path(database.port, lambda chunk: b"transaction_read_only" in chunk) as port:
+    with narrow_path(database.port, lambda chunk: b"transaction_read_only" in chunk, passes_close=True) as port:
         # The path must be able to read the question.
         url = database.url.replace("@localhost", f"@127.0.0.1:{port},localhost") + "?sslmode=disable"
         with Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=url) as cluster:

@@ -22,7 +22,8 @@
 | Skips without namespaces, or with under 60 GiB | Kept. They depend on the machine alone, and are listed after each run. |
 
 `test_nor_does_an_address_that_hangs_at_the_end_of_a_login` **passed unnoticed, although [its bug](N-delivery-slow-logins-overlap.md) is open.** Since TLS is preferred,
-its proxy could not read the question at which it is to hang. The test turns TLS off, has all six runs fall behind at once, and shows the bug again.
+its proxy could not read the question at which it is to hang. The proxy also kept each session open after Baton had closed it, so that no fix could have passed.
+The test turns TLS off, passes the close on, has all six runs fall behind at once, and shows the bug again.
 The test of the fourth silent cut would pass if a slow host used up 8 of the 30 s. It goes on to eight cuts, and on an ordinary host still fails early.
 
 ## Changed between a42355aa and ab9d6347

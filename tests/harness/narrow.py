@@ -8,15 +8,22 @@ LARGEST_BYTES = 1300
 
 
 @contextlib.contextmanager
-def narrow_path(port, is_lost=lambda chunk: len(chunk) > LARGEST_BYTES):
-    """Gives a port that leads to `port`. Nothing more gets there on a connection after its first write that is lost."""
+def narrow_path(port, is_lost=lambda chunk: len(chunk) > LARGEST_BYTES, passes_close=False):
+    """Gives a port that leads to `port`. Nothing more gets there on a connection after its first write that is lost.
+
+    That includes the client's closing, unless the path `passes_close`.
+    """
     sockets = [listener := socket.create_server(("127.0.0.1", 0))]
 
     def carry(source, sink, may_lose):
         with contextlib.suppress(OSError):
             while chunk := source.recv(1 << 16):
                 if may_lose and is_lost(chunk):
-                    return
+                    if not passes_close:
+                        return
+                    while source.recv(1 << 16):
+                        pass
+                    break
                 sink.sendall(chunk)
             sink.shutdown(socket.SHUT_WR)
 
