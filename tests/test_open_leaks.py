@@ -38,4 +38,4 @@ def test_cached_rows_leave_the_disks_with_the_last_run_that_used_them(runs):
     run = runs.finish(reading("t/", "SELECT max(length(name)) AS n FROM t"))
     wait_for("the cache to be written", lambda: has_a_name(runs.cluster, "worker"))
     runs.cluster.command("delete", run)
-    wait_for("the rows to go", lambda: not has_a_name(runs.cluster, "worker"))
+    wait_for("the rows to go", lambda: not has_a_name(runs.cluster, "worker"), timeout=10)

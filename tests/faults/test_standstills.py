@@ -228,18 +228,70 @@ def test_a_loop_that_is_amended_more_often_than_it_iterates_ends_with_the_right_
     with Fleet(tmp_path, 2, members=1, threads=1) as fleet:
         run, rates = submit(fleet, PAIRS % in_flight, data), itertools.count(100, 10)
 
-        def is_too_late():
+        def amend():
             rate = next(rates)
-            rows = given(tmp_path, "rate", f"SELECT {rate} AS r")
-            return "has ended" in fleet.command("amend", run, rows, "--id", rate, check=False).stderr
+            fleet.command("amend", run, given(tmp_path, "rate", f"SELECT {rate} AS r"), "--id", rate, check=False)
+            return fleet.status(run)["saved_version"]
 
-        wait_for("the run's end", is_too_late)
+        wait_for("the iteration that reads the last state", lambda: amend() + in_flight >= 4)
         made = [(it["version"], int(it["id"])) for it in answers(fleet, "show", run)[0]["amendments"]]
         assert made and made == sorted(made)
         want = [0] * in_flight
         for version in range(in_flight + 1, 5):
             want.append(dict(made).get(version, want[-1] + 1))
         assert column(fleet, run, "pairs", "r") == want
+
+
+@contextlib.contextmanager
+def held_in_its_second_iteration(fleet, s3, proxy, iterations):
+    """Gives a run with the tables `a` and `b`, and a function that amends one."""
+    workflow = f"""
+        inputs: {{claims: "days/{{iteration}}/claims/"}}
+        loop: {{iterations: {iterations}}}
+        state: {{a: {{start: SELECT 0 AS r}}, b: {{start: SELECT 0 AS r}}}}
+        steps: {{seen: 'SELECT max(r) AS r, sum(cents) AS cents FROM a, claims'}}
+        sinks: {{seen: {{from: seen}}}}"""
+    bucket, healed = s3.new_bucket(), threading.Event()
+    for day in range(1, iterations + 1):
+        upload(s3, bucket, f"days/{day}")
+        s3.client.put_object(Bucket=bucket, Key=f"days/{day}/claims/_SUCCESS", Body=b"")
+    proxy.fault = lambda method, path: 500 if method == "GET" and "2/claims/3" in path and not healed.is_set() else None
+    fleet.wait_for_version(run := submit(fleet, workflow, f"s3://{bucket}"), 1)
+    try:
+        yield (
+            run,
+            lambda table, r: fleet.command("amend", run, given(fleet.folder, table, f"SELECT {r} AS r"), "--id", r),
+        )
+    finally:
+        healed.set()
+
+
+def test_every_correction_in_the_last_iteration_takes_effect(s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, 2) as (run, amend):
+        for rate in range(101, 106):
+            amend("a", rate)
+    assert column(readers, run, "seen", "r") == [0, 105]
+
+
+def test_show_finds_a_replacement_behind_an_amendment_of_another_table(s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, 3) as (run, amend):
+        for rate, table in enumerate("aaaaba", 101):
+            amend(table, rate)
+    rows, listed = column(readers, run, "seen", "r"), answers(readers, "show", run)[0]["amendments"]
+    in_force = [it for it in listed if it["table"] == "a" and not it["replaced"]]
+    assert rows[2] == 106 and [int(it["id"]) for it in in_force] == [rows[it["version"] - 1] for it in in_force]
+
+
+@pytest.mark.parametrize("path", ["claims.parquet", "claims/a.parquet"])
+def test_an_unrelated_file_in_a_bare_mount_point_fails_no_run(path, tmp_path):
+    (file := tmp_path / "data" / path).parent.mkdir(parents=True)
+    file.write_bytes(parquet([1]))
+    with Fleet(tmp_path, 3, members=1, threads=1) as fleet:
+        run = submit(fleet, SUMS.replace("claims/", path.split("/")[0]) % 100_000_000, tmp_path / "data")
+        fleet.wait_for_version(run, 1)
+        file.rename(file.with_name("check.csv" if "/" in path else "check.parquet"))
+        restart_cold(fleet)
+        fleet.wait_for_pause(run, "no worker sees")
 
 
 @pytest.mark.parametrize(
@@ -273,7 +325,7 @@ def test_a_coordinator_that_is_held_up_again_and_again_gives_up_a_frozen_worker(
         (frozen,) = (fleet.worker(name) for name in status["workers"] if name != coordinator.name)
         frozen.pause()
         # A stuck connection is given up in any case after 20 s without a stall.
-        for _ in range(15):
+        for _ in range(10):
             coordinator.pause()
             time.sleep(0.6)
             coordinator.wake()

@@ -101,14 +101,16 @@ impl Probe {
     }
 
     /// Whether other data is where the file or its partition was, as after a job has written a table anew. A bare mount point
-    /// may hold notes and markers, and a name that is still there may lead into one.
+    /// may hold notes and markers, the data root holds other inputs, and a name that is still there may lead into a mount point.
     fn is_replaced(&self, store: &dyn Store) -> Result<bool, InputError> {
         let mut path = self.file.path.as_str();
         for _ in 0..=self.file.part.partition.len() {
             let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
             if let Some(entries) = entries(store, folder)? {
                 let is_gone = entries.iter().all(|entry| entry.name != name);
-                return Ok(is_gone && holds_data(store, folder, &entries, MOST_PARTITION_DEPTH)?);
+                return Ok(is_gone
+                    && !folder.is_empty()
+                    && holds_data(store, (folder, &entries), &self.file.path, MOST_PARTITION_DEPTH)?);
             }
             path = folder;
         }
@@ -126,17 +128,27 @@ fn entries(store: &dyn Store, folder: &str) -> Result<Option<Vec<Entry>>, InputE
 }
 
 /// Whether a data file is among the `listed` entries of the `folder`, or in their partitions.
-fn holds_data(store: &dyn Store, folder: &str, listed: &[Entry], depth: usize) -> Result<bool, InputError> {
+fn holds_data(
+    store: &dyn Store,
+    (folder, listed): (&str, &[Entry]),
+    like: &str,
+    depth: usize,
+) -> Result<bool, InputError> {
+    let kind = |name: &str| format::of(name).map(|format| format.name());
     for Entry { name, is_folder, .. } in
         listed.iter().filter(|it| it.flaw.is_none() && !it.name.starts_with(['.', '_']))
     {
         let path = source::join(folder, name);
         let is_found = match is_folder {
             true if depth > 0 && name.contains('=') => {
-                holds_data(store, &path, &entries(store, &path)?.unwrap_or_default(), depth - 1)?
+                holds_data(store, (&path, &entries(store, &path)?.unwrap_or_default()), like, depth - 1)?
             }
             true => false,
-            false => format::of(name).is_some() && matches!(store.find(&path), Ok(Found::File(file)) if file.bytes > 0),
+            false => {
+                kind(name).is_some()
+                    && kind(name) == kind(like)
+                    && matches!(store.find(&path), Ok(Found::File(file)) if file.bytes > 0)
+            }
         };
         if is_found {
             return Ok(true);

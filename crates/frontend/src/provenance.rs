@@ -87,6 +87,7 @@ impl Worker {
 }
 
 fn shown_amendments(all: &[Amendment], run: &RunStatus, submission: &Submission) -> Vec<ShownAmendment> {
+    let last = std::collections::BTreeMap::from_iter(all.iter().map(|it| (it.version, it.table)).zip(0..));
     let show = |(position, it): (usize, &Amendment)| ShownAmendment {
         id: it.id.clone(),
         version: it.version,
@@ -94,10 +95,7 @@ fn shown_amendments(all: &[Amendment], run: &RunStatus, submission: &Submission)
         by: it.by.to_string(),
         at_ms: it.at_ms,
         void: run.phase.has_ended() && run.saved_version < it.version,
-        replaced: all[position + 1..]
-            .iter()
-            .take_while(|later| later.version == it.version)
-            .any(|later| later.table == it.table),
+        replaced: last[&(it.version, it.table)] != position,
     };
     all.iter().enumerate().map(show).collect()
 }

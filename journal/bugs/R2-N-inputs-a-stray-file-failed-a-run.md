@@ -1,0 +1,15 @@
+# N: A stray file in a bare mount point failed a run
+
+**State:** fixed.
+
+**Found by:** the review of the fix for H8.
+
+**How it showed.** A share was lost, its mount point held an unrelated CSV file, and the run failed where a42355aa paused it.
+
+**Cause.** Any data file counted as a replacement of the pinned one.
+
+**Fix.** Only a file of the same format counts, and none in the data root itself.
+
+**Test.** `tests/faults/test_standstills.py::test_an_unrelated_file_in_a_bare_mount_point_fails_no_run`.
+
+**Cost.** A file of that format in a bare mount point below the root still counts, as a rewritten folder looks just so.
