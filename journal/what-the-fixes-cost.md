@@ -21,3 +21,30 @@ Only the ranges of the CSV run and of the second backup do not overlap. The caus
 before, and 136, 132, 150 and 140 at f41d030b.
 
 Not measured: large fleets, S3, Kafka, PostgreSQL, a catalog of five, and streams with wide batches, which are now read whole for their digests.
+
+## With the fixes since ab9d6347
+
+The method and the kind of host are the same, with the seeds 9241 and 9242, and one turn of each commit to warm up. The start is a42355aa again, so the ratios include the costs above.
+The two sums run four iterations over the 20 million claims. Each CSV batch has a million rows, whose amounts are summed in 50 groups.
+
+| what | a42355aa | a60eb0ee | ratio of medians | the likely cause |
+| --- | --- | --- | --- | --- |
+| `up` | 78, 88, 96 | 88, 90, 108 | 1.02 | |
+| `calibrate`, cold | 642, 671, 665 | 668, 695, 688 | 1.03 | |
+| the same, warm | 506, 438, 556 | 528, 550, 544 | 1.08 | C1 to C4, as above |
+| its submission alone, warm | 58, 89, 102 | 108, 74, 71 | 0.83 | |
+| `daily` | 360, 412, 435 | 361, 416, 427 | 1.01 | |
+| a stream of four CSV batches | 342, 341, 407 | 553, 595, 607 | 1.74 | the checks of [later batches](bugs/R2-N-csv-later-batches-raise-no-doubts.md) and [totals](bugs/R2-N-csv-totals-without-a-label-were-counted.md), on top of A4 and A13 |
+| `sum(CAST(claim_id AS DECIMAL(14,2)) / (11 + $iteration))` | 158, 166, 176 | 192, 243, 217 | 1.31 | [quotients are rounded](bugs/R2-N-sql-a-quotient-was-cut.md) |
+| `sum(power(claim_id + 0.5, 1.0 / (2 + $iteration)))` | 108, 107, 132 | 192, 209, 209 | 1.94 | [Q10](bugs/R2-Q10-five-expressions.md): `power` goes row by row |
+| `status` of a run | 16, 14, 16 | 13, 18, 19 | 1.13 | |
+| `status --workers` | 15, 14, 18 | 13, 16, 20 | 1.07 | |
+| a backup of those runs | 79, 87, 128 | 77, 110, 118 | 1.26 | B4 to B6, as above |
+
+Only the ranges of the CSV stream and of the two sums do not overlap. The causes were not measured apart.
+
+The turns' digests were not equal, and cannot show that the rows were: they were MD5 sums of the output files, and where files end depends on timing. Those of `calibrate` and `daily` differed in every turn
+of either commit, and that of the CSV stream in a60eb0ee's warm-up alone. So these three were run again on another host, untimed, with the same seeds and sizes, at least twice each, by a42355aa and by a working build
+from about 6171f24f, shortly after a60eb0ee. `baton digest` was the same in all runs of each. The warm-up's odd sum came again too, with the same rows in four files instead of three.
+
+Not measured: ab9d6347, and so the later fixes alone; forks, lake tables, PostgreSQL, Kafka, S3, secured or large fleets, drains and rolling restarts. The results of the two sums were not compared.

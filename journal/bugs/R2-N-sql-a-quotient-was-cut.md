@@ -10,7 +10,7 @@
 
 **Test.** Near the end of `tests/peers/expressions/numbers.sql`, and `test_a_mean_of_decimals_is_rounded_as_their_quotient_is` in `tests/test_any_depth.py`.
 
-**Cost.** More quotients take 256 bits, which was not timed. Every run of an earlier release with such a quotient or `avg` is paused.
+**Cost.** More quotients take 256 bits. A run that sums 80 million quotients of a `DECIMAL(14,2)` [took 217 ms for 166](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.31 times as long as with a42355aa. Every run of an earlier release with such a quotient or `avg` is paused.
 
 **Left.** PostgreSQL rounds at another place, often the 16th. Where the repeating digits differ, as in sevenths, a product can fall on the other side of a tie.
 

@@ -13,7 +13,7 @@ A negative count becomes one from the left. `power` is `pxfm`'s, which gives the
 
 **Test.** `test_a_rare_expression_gives_what_both_peers_give` in `tests/test_any_depth.py`, and the last lines of `numbers.sql`, `texts.sql` and `times.sql` in `tests/peers/expressions/`.
 
-**Cost.** `power` goes row by row, unless its exponent is 2. That was not timed. A run of an earlier release that may have it is paused.
+**Cost.** `power` goes row by row, unless its exponent is 2. A run that sums 80 million powers [took 209 ms for 108](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.94 times as long as with a42355aa. A run of an earlier release that may have it is paused.
 
 **Left.** A duration [in a column](R2-N-sql-a-column-forgets-how-it-was-computed.md) has only its length. The peers take `sin`, `exp` and their kin from the host's C library, whose last bit
 varies between hosts. Baton's are the same everywhere, and so can differ from both in that bit.
