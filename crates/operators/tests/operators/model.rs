@@ -103,7 +103,7 @@ pub fn aggregate(call: &AggregateCall, rows: &[Row]) -> Option<ScalarValue> {
             let unscaled =
                 |value: &ScalarValue| if let ScalarValue::Decimal128(Some(units), ..) = value { *units } else { 0 };
             let sum = values.iter().map(unscaled).sum::<i128>() * 10i128.pow(scale as u32 - 2);
-            ScalarValue::Decimal128(Some(sum / divisor), precision, scale)
+            ScalarValue::Decimal128(Some((sum + sum.signum() * (divisor / 2)) / divisor), precision, scale)
         }
         _ if argument.data_type.is_floating() => {
             (exact_sum(values.iter().filter_map(float).collect()) / divisor as f64).into()
