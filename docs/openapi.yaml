@@ -534,6 +534,7 @@ components:
         cluster: {type: string, description: The cluster's identity.}
         revocation: {type: integer, description: "The number of the last revocation that concerns the name, or 0."}
         copy: {type: string, description: "If this is a copy of that cluster, its identity."}
+        term: {type: integer, description: A closed catalog's term.}
     ClusterFacts:
       type: object
       properties:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import baton, wait_for
+from harness import BATON, baton, wait_for
 from harness.by_hand import kill, start
 from harness.secured import SecuredCluster, token_of_no_cluster
 
@@ -175,3 +175,92 @@ def test_tokens_outlast_a_forget_that_can_have_lost_nothing(tmp_path):
         start(cluster, command)
         forget_in_recovery(cluster, [gone])
         assert answer(cluster, ann).status == 200
+
+
+def test_a_token_from_a_term_that_never_opens_can_be_revoked(tmp_path):
+    with SecuredCluster(tmp_path, 4) as cluster:
+        [catalog], workers = cluster.nodes("catalog"), cluster.nodes("worker")
+        cluster.command("revoke", "someone")
+        command, *commands = [kill(node) for node in (catalog, *workers)]
+        lone = start(cluster, commands[3])
+        for _ in range(3):
+            catalog |= start(cluster, command)
+            eve = token_once_it_answers(cluster, "eve")
+            kill(catalog)
+        kill(lone)
+        shutil.rmtree(catalog["dir"])
+        for words in command, *commands[:3]:
+            start(cluster, words)
+        assert answer(cluster, eve).status == 200
+        cluster.command("revoke", "eve")
+        assert submit(cluster, eve, "hers").status == 401
+
+
+def token_once_it_answers(cluster, *words):
+    return wait_for("a token", lambda: baton("token", *words, "--dir", cluster.authority, check=False).stdout.strip())
+
+
+def test_a_fleet_is_founded_without_a_worker_that_never_starts(tmp_path):
+    with SecuredCluster(tmp_path, 3) as cluster:
+        nodes, tokens = cluster.nodes(), []
+        for _ in range(2):
+            commands = [kill(node) for node in nodes]
+            for node in cluster.nodes():
+                shutil.rmtree(node["dir"], ignore_errors=True)
+            nodes = [start(cluster, command) for command in commands[:3]]
+            tokens.append(token_once_it_answers(cluster, "ann"))
+            admin = forget_in_recovery(cluster, cluster.nodes()[3:])
+            assert answer(cluster, tokens[-1]).status == 200
+        assert answer(cluster, tokens[0]).status == 401
+        admin.command("revoke", "ann")
+        assert submit(cluster, tokens[1], "hers").status == 401
+
+
+def test_the_tokens_of_a_lone_worker_work_once_it_has_company(tmp_path):
+    with SecuredCluster(tmp_path, 1) as cluster:
+        tokens = [cluster.token("ann"), (cluster.authority / "admin.token").read_text().strip()]
+        cluster.options[1] = 2
+        cluster.up()
+        assert [answer(cluster, token).status for token in tokens] == [200, 200]
+        cluster.command("status")
+
+
+def test_a_recovery_token_forgets_the_rest_once_the_catalog_has_opened(tmp_path):
+    with SecuredCluster(tmp_path, 4) as cluster:
+        [catalog], workers = cluster.nodes("catalog"), cluster.nodes("worker")
+        old, commands = cluster.token("op", "--admin"), [kill(node) for node in (catalog, *workers)]
+        # So the worker that is asked does not know its cluster.
+        for node in catalog, workers[0]:
+            shutil.rmtree(node["dir"])
+        for command in commands[0], *commands[2:4]:
+            start(cluster, command)
+        wait_for(
+            "their reports", lambda: "baton forget" in cluster.command("status", "--timeout", 2, check=False).output
+        )
+        start(cluster, commands[1])
+        forget = "POST", f"/v1/workers/{workers[3]['name']}/forget"
+        [group] = re.findall(r"recovery-\w+", str(answer(cluster, old, *forget).json))
+        new = cluster.token("op", "--admin", "--groups", group)
+        assert answer(cluster, new, *forget).status == answer(cluster, old).status == 200
+        assert answer(cluster, new, *forget).status == 200
+        cluster.command("revoke", "op")
+        assert answer(cluster, new, *forget).status == 401
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md")
+def test_a_restriction_holds_at_a_worker_of_an_earlier_release(earlier, tmp_path, monkeypatch):
+    options = with_secrets(tmp_path)
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with SecuredCluster(tmp_path, 2) as cluster:
+        restart(cluster, 1, lambda command: [BATON, *command[1:], *options])
+        assert submit(cluster, cluster.token("bob"), "his").status == 403
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S9-a-revoked-token-works-again.md")
+def test_an_upgraded_cluster_refuses_a_token_of_no_cluster(earlier, tmp_path, monkeypatch):
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with SecuredCluster(tmp_path, 2) as cluster:
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.up()
+        assert answer(cluster, token_of_no_cluster(cluster.authority, "eve")).status == 401

@@ -2,14 +2,16 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness import BATON, Cluster, wait_for
-from harness.by_hand import kill
+from harness import BATON, Cluster, baton, wait_for
+from harness.by_hand import kill, start
 from harness.command import Processes
 from harness.feed import FedRun
 from harness.secured import request
@@ -25,9 +27,9 @@ for (1 .. 3) { sysread($listener->accept, my $bytes, 99); print length($bytes); 
 """
 
 
-def curl(url, *options):
+def curl(url, *options, user="nobody"):
     command = ["curl", "--silent", "--insecure", "--max-time", "60", *options, url]
-    return subprocess.run(command, capture_output=True, **STRANGER).stdout
+    return subprocess.run(command, capture_output=True, **STRANGER | {"user": user}).stdout
 
 
 def ports_of(processes):
@@ -95,3 +97,91 @@ def test_nothing_is_sent_to_a_user_who_takes_the_port_of_a_dead_node(role, tmp_p
 def test_an_insecure_cluster_is_for_everyone(tmp_path):
     with Cluster(tmp_path, 2, "--insecure") as cluster:
         assert curl(f"http://{cluster.nodes('worker')[0]['address']}/v1/runs") == "[]"
+
+
+def test_up_remembers_whether_it_is_insecure(tmp_path):
+    def up(*options, **variables):
+        return baton("up", "--dir", tmp_path, *options, env=cluster.processes.env | variables, check=False)
+
+    with Cluster(tmp_path, 2, "--insecure") as cluster:
+        kill(cluster.nodes("worker")[0])
+        up()
+        assert curl(runs_url(cluster)) == "[]"
+        assert "`baton down` first" in up(BATON_INSECURE="false").stderr
+        baton("down", "--dir", tmp_path)
+        up(BATON_INSECURE="false")
+        assert "`baton down` first" in up("--insecure").stderr
+        assert REFUSAL in curl(runs_url(cluster))
+
+
+def runs_url(cluster):
+    return f"http://{cluster.nodes('worker')[0]['address']}/v1/runs"
+
+
+@pytest.fixture
+def shared():
+    """A cluster that is not up, and a way to run `baton` on it as any user. They share its temporary folder."""
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o1777)
+        cluster, binary = Cluster(Path(folder, "cluster"), 2, TMPDIR=folder, HOME=folder), shutil.copy(BATON, folder)
+
+        def run(user, *words, within=()):
+            command = list(map(str, [*within, binary, *words, "--dir", cluster.folder]))
+            subprocess.run(command, user=user, cwd="/", env=cluster.processes.env, check=True)
+
+        yield cluster, run
+        cluster.processes.kill()
+
+
+def test_a_cluster_is_handed_from_one_plain_user_to_another(shared):
+    cluster, run = shared
+    for owner, other in (42001, 42002), (42002, 42001), (42001, 42002):
+        run(owner, "up", *cluster.options, "--etcd", 1)
+        assert curl(runs_url(cluster), user=owner) == curl(runs_url(cluster), user=0) == "[]"
+        assert REFUSAL in curl(runs_url(cluster), user=other)
+        run(owner, "down")
+        subprocess.run(["chown", "-R", str(other), cluster.folder], check=True)
+    assert len(list(cluster.folder.parent.glob(".baton-etcd-*"))) == 2
+
+
+LEFT_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-S6-other-users-of-the-host-read-through-up.md"
+)
+
+
+@LEFT_OPEN
+def test_a_node_whose_user_is_unmapped_refuses_other_unmapped_users(shared):
+    cluster, run = shared
+    if subprocess.run(["unshare", "--user", "true"], user=42001, cwd="/").returncode:
+        pytest.skip("this host gives plain users no user namespaces")
+    run(42001, "up", *cluster.options, within=["unshare", "--user"])
+    assert REFUSAL in curl(runs_url(cluster), user=42002)
+
+
+@LEFT_OPEN
+def test_an_etcd_that_is_started_by_hand_refuses_another_user(tmp_path):
+    with Cluster(tmp_path / "cluster", 2, "--etcd", 1) as cluster:
+        baton("down", "--dir", cluster.folder)
+        address = cluster.nodes("catalog")[0]["address"]
+        start(cluster, [BATON, "catalog", "--dir", tmp_path / "member", "--listen", address, "--members", address])
+        wait_for("etcd", lambda: "etcdserver" in curl(f"http://{address}/version", user=0))
+        for port in ports_of(cluster.processes):
+            assert "etcdserver" not in curl(f"http://{port}/version", "--header", "Host: localhost")
+
+
+@LEFT_OPEN
+def test_a_client_sends_nothing_to_a_user_who_takes_a_workers_port(tmp_path):
+    with Cluster(tmp_path, 2) as cluster:
+        baton("down", "--dir", cluster.folder)
+        command = ["perl", "-e", SQUATTER, cluster.nodes("worker")[0]["address"]]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, **STRANGER) as squatter:
+
+            def has_been_dialled():
+                cluster.command("status", "--timeout", 1, check=False)
+                return squatter.poll() is not None
+
+            try:
+                wait_for("three connections", has_been_dialled)
+            finally:
+                squatter.kill()
+            assert squatter.stdout.read() == "000"

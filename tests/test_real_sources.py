@@ -126,6 +126,26 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         assert database.query("SELECT name FROM his") == [("Joe",)]
 
 
+def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):
+    nowhere = "postgres://nobody@127.0.0.1:1/db"
+    with Postgres() as database, SecuredCluster(tmp_path, 2, BATON_POSTGRES_CLAIMS=nowhere) as cluster:
+        ann, bob = [SmallRuns(cluster.analyst(name), tmp_path) for name in ("ann", "bob")]
+        ann.put("siu/a.parquet", {"name": ["Joe"]})
+        hers, his = ann.finish(reading("siu/", **table("hers"))), bob.finish(reading("siu/", **table("his")))
+        baton("down", "--dir", cluster.folder)
+        cluster.processes.env |= database.for_secured("claims")
+        cluster.options += ["--restrict-data", f"{cluster.data}/siu=siu"]
+        cluster.up()
+        insider = cluster.analyst("ann", "--groups", "siu")
+        assert all(client.command("resume", his, check=False).returncode for client in (insider, bob.cluster))
+        for run, name, client in (hers, "hers", insider), (his, "his", cluster):
+            wait_for("a stop", lambda run=run: REFUSED in (cluster.status(run)["deliveries"][0]["reason"] or ""))
+            client.command("resume", run)
+            wait_for("its delivery", lambda run=run: cluster.status(run)["deliveries"][0]["version"] == 2)
+            assert database.query(f"SELECT _version FROM {name} ORDER BY 1") == [(1,), (2,)]
+        assert "has ended" in insider.command("resume", hers, check=False).stderr
+
+
 def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):
     with IcebergCatalog(tmp_path) as server:
         address = server.create_warehouse()

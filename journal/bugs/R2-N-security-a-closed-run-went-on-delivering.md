@@ -14,6 +14,6 @@ has read. If they fall short, delivery waits and says why.
 
 **Test.** `tests/test_real_sources.py::test_a_run_delivers_only_what_its_submitter_may_read`. Its case `earlier` is a strict xfail.
 
-**Cost.** One more read of the run's record for each page. If a restriction gets other groups, the runs of the old ones stop delivering.
+**Cost.** One more read of the run's record for each page. If a restriction gets other groups, the runs of the old ones stop delivering until a `resume`.
 
 **Left.** Earlier releases stored no groups, and an outsider's run cannot be told from an insider's. The changelog says to cancel such runs.

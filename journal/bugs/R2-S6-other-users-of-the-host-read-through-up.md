@@ -1,6 +1,6 @@
 # S6: through `baton up`, other users of the host read its owner's files (K19)
 
-**State:** fixed.
+**State:** fixed for `baton run` and `baton up`, but for what is left below.
 
 **Found by:** the round's opening check of security.
 
@@ -16,7 +16,9 @@ the cluster's folder. The temporary folder of `baton run`, which holds the workf
 **Test.** `tests/test_other_users.py`, which needs root to act as another user.
 
 **Cost.** One question to the kernel for each connection, and the relay's hop under `baton up --etcd`. A request is dropped if its sender has closed the
-socket before the node accepts it, as the kernel then names no user. An etcd member that is started by hand without `--tls` has its own ports open to the host.
-A client does not ask who listens where it is sent.
+socket before the node accepts it, as the kernel then names no user.
+
+**Left.** An etcd member that is started by hand without `--tls` has its own ports open to the host. A client does not ask who listens where it is sent.
+In a user namespace the kernel calls every unmapped user 65534, so a node that runs as that user there admits them all. Each has a strict xfail in the same file.
 
 **Attempts that failed.** None was built. A secret in the cluster's folder would have to be given to browsers and to `curl`.

@@ -1,6 +1,6 @@
 # S8: a worker without a restriction let outsiders in (K20)
 
-**State:** fixed.
+**State:** fixed for upgraded workers.
 
 **Found by:** the round's opening check of security.
 
@@ -15,7 +15,8 @@ A restriction is lifted once every worker that had it has started without it, or
 **Test.** The first two in `tests/test_cluster_rights.py`.
 
 **Cost.** One more small read of the catalog beside each of the revocations. While workers differ, their restrictions must all be met, so a dead
-worker's hold until it is forgotten; the log names it. A worker below feature level 13 declares nothing, and heeds only its own.
+worker's hold until it is forgotten; the log names it. A worker below feature level 13 declares nothing, and heeds only its own:
+`test_a_restriction_holds_at_a_worker_of_an_earlier_release` is a strict xfail.
 
 **Attempts that failed.** None was built. One list for the cluster would need a command to lift an entry. To turn away a worker whose options differ
 would rule out changing them one machine at a time.

@@ -1,6 +1,6 @@
 # S9: a revoked token worked again (K17, K18)
 
-**State:** fixed.
+**State:** fixed, but for tokens of no cluster in an upgraded one: `test_an_upgraded_cluster_refuses_a_token_of_no_cluster` is a strict xfail.
 
 **Found by:** the round's opening check of security.
 
@@ -18,9 +18,9 @@ A token that is made for a copy of a cluster names that copy, unless its catalog
 
 **Test.** `tests/test_cluster_rights.py`, and `assert_no_date_outlasts_a_revocation` in `tests/formats/test_formats.py`.
 
-**Cost.** No token can be made before a cluster is founded, or without a catalog quorum. After such an opening everyone needs a new token, even if
+**Cost.** No token can be made without a catalog quorum. After such an opening everyone needs a new token, even if
 the catalog's disk was current, as nothing can show that. A cluster of an earlier release still takes its tokens of no cluster, until their names
-are revoked. A worker of such a release knows nothing of `*`, and cannot revoke a token that was made while the catalog was closed.
+are revoked. A worker of such a release knows nothing of `*`.
 Two openings that each forget all of the other's workers can have the same count; the run records are then lost too.
 
 **Attempts that failed.** To count every disk without a note as lost ended all tokens when an upgrade from format 8 was killed half way;

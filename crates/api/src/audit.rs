@@ -114,16 +114,29 @@ impl Audit {
         baton_host::log::confirmed(|| self.record(event)).await.ok_or_else(|| Refusal::Unavailable(stalled.into()))?
     }
 
-    fn charge(&self, Event { kind, by, from, path, .. }: &Event) -> Result<bool, Refusal> {
-        let mut accounts = self.accounts.lock();
-        let holder = match by {
+    /// Takes the further lines that a request has caused from its caller's allowance.
+    pub fn add_lines(&self, event: &Event, lines: usize) {
+        if lines > 0 {
+            let mut accounts = self.accounts.lock();
+            let holder = Self::holder(&accounts, event);
+            accounts.entry(holder).or_default().lines += lines;
+        }
+    }
+
+    fn holder(accounts: &BTreeMap<Holder, Account>, Event { kind, by, from, .. }: &Event) -> Holder {
+        match by {
             Some((name, _)) if *kind != Kind::FailedSignIn => Holder::Name(name.clone()),
             _ => {
                 let own = Holder::Address(Some(from.ip()));
                 let has_room = || accounts.range(Holder::Address(None)..).count() < MAX_ADDRESSES;
                 if accounts.contains_key(&own) || has_room() { own } else { Holder::Address(None) }
             }
-        };
+        }
+    }
+
+    fn charge(&self, event @ Event { kind, by, from, path, .. }: &Event) -> Result<bool, Refusal> {
+        let mut accounts = self.accounts.lock();
+        let holder = Self::holder(&accounts, event);
         let is_named = matches!(holder, Holder::Name(_));
         let account = accounts.entry(holder).or_default();
         let is_read = matches!(kind, Kind::Read | Kind::Poll);
@@ -220,6 +233,13 @@ mod tests {
         assert_eq!((read("ann", "/a"), read("bob", "/a")), (Ok(false), Ok(true)));
         audit.end_period();
         assert_eq!(read("ann", "/b"), Ok(true));
+    }
+
+    #[test]
+    fn the_lines_of_inputs_use_up_the_allowance() {
+        let (audit, submission) = (Audit::default(), event(Kind::Change, Some("ann"), 1, "/v1/runs"));
+        let is_served = |_: &i32| audit.record(&submission).inspect(|_| audit.add_lines(&submission, 249)).is_ok();
+        assert_eq!((0..5000).filter(is_served).count(), MAX_LINES / 250);
     }
 
     #[test]

@@ -145,9 +145,11 @@ impl Guard {
         bearer.check_expiry(now_ms()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
         match refreshed {
             Err(refusal) if !needs_fresh_list(route) => {
-                let (term, least) = self.revoked.recovering_term().await?.ok_or(refusal)?;
-                check_made_in(&Recovery { term, scope: self.revoked.known_scope(&bearer.name, least).ok() }, bearer)
+                let term = self.revoked.recovering_term().await?.ok_or(refusal)?;
+                check_made_in(term, bearer, &self.revoked).await
             }
+            // The catalog may open before the last of several workers is forgotten.
+            Ok(()) if route == FORGET && self.revoked.is_for_open_term(bearer).await? => Ok(()),
             refreshed => self.revoked.check(bearer).and(refreshed),
         }
     }
@@ -223,11 +225,12 @@ fn needs_fresh_list(route: &str) -> bool {
 
 /// Any older token may have been revoked, with only the workers that it would forget to say so. One that names the term
 /// was made after that began, whatever the clocks say, and no revocation is acknowledged until the term has recovered.
-fn check_made_in(recovery: &Recovery, bearer: &Bearer) -> Result<(), Refusal> {
+async fn check_made_in(term: u64, bearer: &Bearer, revoked: &Revoked) -> Result<(), Refusal> {
     Caller(Some(bearer.clone())).must_be_admin("declare a worker gone")?;
-    if Recovery::among(&bearer.groups).is_some_and(|named| named.term == recovery.term) {
+    if Recovery::among(&bearer.groups).is_some_and(|named| named.term == term) {
         return Ok(());
     }
+    let recovery = Recovery { term, scope: revoked.scope_while_closed(&bearer.name, term).await.ok() };
     Err(Refusal::Forbidden(format!(
         "the catalog has restarted and cannot tell yet which tokens are revoked, so this needs a new one. \
          Set BATON_TOKEN to that of `baton token {} --admin --days 1 --groups {recovery} --dir AUTHORITY`",
@@ -310,6 +313,7 @@ pub(crate) async fn admit(State(gate): State<Arc<Gate>>, request: Request, next:
         }
     };
     let mut response = worker.account().payer().charge_future(outcome).await.map_err(Refused).into_response();
+    gate.audit.add_lines(&event, worker.audited_inputs());
     if event.kind != Kind::Change {
         response = within_room(&worker, connection, response).await.into_response();
     }

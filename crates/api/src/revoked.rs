@@ -6,10 +6,10 @@ use std::sync::OnceLock;
 
 use baton_frontend::Worker;
 use baton_protocol::{
-    access::{EVERYONE, Revocations},
+    access::{EVERYONE, Revocations, revocation_moment, revocation_number, term_mark},
     view::{Refusal, Revoke},
 };
-use baton_security::{Bearer, Scope, is_valid_name, now_ms};
+use baton_security::{Bearer, Recovery, Scope, is_valid_name, now_ms};
 use parking_lot::Mutex;
 
 const MAX_CLOCK_LEAD_MS: u64 = 10 * 60 * 1000;
@@ -22,17 +22,30 @@ pub(crate) struct Revoked {
     list: Mutex<Revocations>,
     /// See [`Scope::copy`]. It is known from the first refresh on.
     copy: OnceLock<Option<String>>,
+    /// Set once the list has been up to date.
+    was_complete: OnceLock<()>,
 }
 
 impl Revoked {
     pub async fn load(worker: Worker) -> Self {
-        Self { list: worker.known_revocations().await.into(), worker, copy: OnceLock::new() }
+        Self {
+            list: worker.known_revocations().await.into(),
+            worker,
+            copy: OnceLock::new(),
+            was_complete: OnceLock::new(),
+        }
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
         let refuse = |why| Err(Refusal::Unauthenticated(format!("the token {why}; ask the operator for a new one")));
+        let was_complete = self.was_complete.get().is_some();
+        let mark = self.list.lock().get(EVERYONE).copied().map(revocation_moment);
+        let is_spared = |scope: &Scope| mark.is_some() && scope.term.map(term_mark) == mark;
         // A worker that does not know its cluster yet has no fresh list either, and so answers nothing.
         let is_foreign = |scope: &Scope| {
+            if scope.cluster.is_empty() {
+                return was_complete && !is_spared(scope);
+            }
             self.worker.identity().is_ok_and(|own| own != scope.cluster)
                 || (scope.copy.is_some() && self.copy.get().is_some_and(|own| *own != scope.copy))
         };
@@ -43,6 +56,7 @@ impl Revoked {
         match &bearer.scope {
             _ if is_revoked_for(&bearer.name) => refuse("has been revoked"),
             _ if !is_revoked_for(EVERYONE) => Ok(()),
+            Some(scope) if is_spared(scope) => Ok(()),
             Some(_) => {
                 refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
             }
@@ -52,18 +66,37 @@ impl Revoked {
 
     /// What a new token for this name must say. An operator may need one to help a catalog recover.
     pub async fn scope(&self, name: &str) -> Result<Scope, Refusal> {
-        let least = match self.refresh().await {
-            Ok(()) => 0,
-            Err(refusal) => self.recovering_term().await?.ok_or(refusal)?.1,
-        };
-        self.known_scope(name, least)
+        match self.refresh().await {
+            Ok(()) => self.known_scope(name, &Revocations::new()),
+            Err(refusal) => self.scope_while_closed(name, self.recovering_term().await?.ok_or(refusal)?).await,
+        }
     }
 
-    /// The same by what this worker knows, with at `least` that number.
-    pub fn known_scope(&self, name: &str, least: u64) -> Result<Scope, Refusal> {
-        let list = self.list.lock();
-        let revocation = [name, EVERYONE].iter().filter_map(|&name| list.get(name).copied()).fold(least, u64::max);
-        Ok(Scope { cluster: self.worker.identity()?, revocation, copy: self.copy.get().cloned().flatten() })
+    /// The same in a `term` that has not opened. It never may, and one with a lower count may open instead. So the token gets
+    /// no number from it, but only those of revocations that have been made.
+    pub async fn scope_while_closed(&self, name: &str, term: u64) -> Result<Scope, Refusal> {
+        let term = Some(term);
+        let Some(in_catalog) = self.worker.revocations_while_closed().await? else {
+            // No revocation that a restore brings is above this number, and every other is.
+            return Ok(Scope { cluster: String::new(), revocation: revocation_number(1, 0), copy: None, term });
+        };
+        self.canvass().await;
+        Ok(Scope { term, ..self.known_scope(name, &in_catalog)? })
+    }
+
+    fn known_scope(&self, name: &str, more: &Revocations) -> Result<Scope, Refusal> {
+        let last = |list: &Revocations| list.get(name).max(list.get(EVERYONE)).copied().unwrap_or(0);
+        let revocation = last(&self.list.lock()).max(last(more));
+        Ok(Scope { cluster: self.worker.identity()?, revocation, copy: self.copy.get().cloned().flatten(), term: None })
+    }
+
+    /// Whether the token was made to help the present term open, and its name has not been revoked since.
+    pub async fn is_for_open_term(&self, bearer: &Bearer) -> Result<bool, Refusal> {
+        let Some(recovery) = Recovery::among(&bearer.groups) else { return Ok(false) };
+        let (term, least) = self.worker.open_term().await?;
+        // Below feature level 13 a number is only a date.
+        let is_earlier = |&last: &u64| last <= least && revocation_moment(last) < bearer.issued_at_ms;
+        Ok(recovery.term == term && self.list.lock().get(&bearer.name).is_none_or(is_earlier))
     }
 
     /// Returns once the catalog and two machines have it.
@@ -88,14 +121,15 @@ impl Revoked {
         let refreshed = self.worker.refresh_revocations().await;
         self.copy_list().await;
         refreshed?;
+        let _ = self.was_complete.set(());
         if self.copy.get().is_none() {
             let _ = self.copy.set(self.worker.read_copy_identity().await?);
         }
         Ok(())
     }
 
-    /// The tag and the least number of the catalog's term, if the list is uncertain because it has not recovered yet.
-    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Refusal> {
+    /// The tag of the catalog's term, if the list is uncertain because it has not recovered yet.
+    pub async fn recovering_term(&self) -> Result<Option<u64>, Refusal> {
         self.worker.recovering_term().await
     }
 
@@ -103,6 +137,9 @@ impl Revoked {
     pub async fn canvass(&self) -> bool {
         let is_complete = self.worker.canvass_revocations().await;
         self.copy_list().await;
+        if is_complete {
+            let _ = self.was_complete.set(());
+        }
         is_complete
     }
 

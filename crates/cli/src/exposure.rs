@@ -30,7 +30,8 @@ pub struct Insecure {
     // test. It has no journal entry of its own: journal/security.md has what it spares.
     /// Let in other users, and listen beyond loopback, without authentication: anyone can read and change everything
     #[arg(long, env = "BATON_INSECURE", value_name = "BOOLEAN", value_parser = parse_insecure)]
-    pub insecure: bool,
+    #[arg(num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
 }
 
 /// A misspelt `false` must not open a node to the network.
@@ -84,7 +85,7 @@ impl Exposure {
         let Some(dir) = &self.tls else {
             if self.insecure.is_exposed(listen, "--tls with a folder from `baton certs`")? {
                 tracing::warn!("anyone who can reach {listen} can read and change all that this node can");
-            } else if !self.insecure.insecure {
+            } else if self.insecure.insecure != Some(true) {
                 baton_host::owner::keep_to_owner();
             }
             return Ok(None);
@@ -100,7 +101,7 @@ impl Insecure {
     pub fn is_exposed(&self, listen: &str, remedy: &str) -> Result<bool> {
         let mut addresses = listen.to_socket_addrs().with_context(|| format!("cannot listen on {listen}"))?;
         let is_exposed = addresses.any(|address| !address.ip().to_canonical().is_loopback());
-        if is_exposed && !self.insecure {
+        if is_exposed && self.insecure != Some(true) {
             bail!(
                 "{listen} is beyond loopback, where anyone could run workflows and read claims; give {remedy}, or on a \
                  network that you trust wholly, --insecure"

@@ -6,12 +6,18 @@ use std::collections::BTreeSet;
 use baton_catalog::Unavailable;
 use baton_protocol::Digest;
 
-use crate::{mirrors::layout::SUBMISSIONS, pieces, registry::Registry};
+use crate::{
+    mirrors::layout::{SUBMISSIONS, WAIVED},
+    pieces,
+    registry::Registry,
+};
 
 pub(crate) async fn remove(registry: &Registry) -> Result<(), Unavailable> {
     let (raw, mut found) = (&*registry.fleet.catalog, Vec::new());
     // The last are the figures of runs that have ended.
-    for (catalog, prefix) in [(&*registry.catalog, SUBMISSIONS), (raw, pieces::LISTS), (raw, "readings/")] {
+    for (catalog, prefix) in
+        [(&*registry.catalog, SUBMISSIONS), (&*registry.catalog, WAIVED), (raw, pieces::LISTS), (raw, "readings/")]
+    {
         found.extend(catalog.revisions(prefix).await?.into_iter().map(|(key, revision)| (catalog, key, revision)));
     }
     // A record that cannot be read may name any of them.

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use baton_catalog::{Revision, Unavailable, Write};
-use baton_protocol::access::Restrictions;
+use baton_protocol::{access::Restrictions, record::RunRecord};
 
 use crate::{
     membership::Membership,
-    mirrors::layout::{RESTRICTIONS, RESTRICTIONS_CHANGED},
-    registry::parse,
+    mirrors::layout::{RESTRICTIONS, RESTRICTIONS_CHANGED, WAIVED},
+    registry::{Registry, parse},
     restoration::to_json,
 };
 
@@ -20,6 +20,23 @@ use crate::{
 pub(crate) struct Declared {
     revision: Option<Revision>,
     by_worker: Arc<[(String, Restrictions)]>,
+}
+
+impl Registry {
+    /// The restrictions despite which this run delivers.
+    pub async fn waived(&self, record: &RunRecord) -> Result<Restrictions, Unavailable> {
+        Ok(self.get_json(&waived_key(record)).await?.unzip().0.unwrap_or_default())
+    }
+
+    /// Replaces them.
+    pub async fn waive(&self, record: &RunRecord, restrictions: &Restrictions) -> Result<(), Unavailable> {
+        let write = Write::put(waived_key(record), to_json(restrictions), self.catalog.new_revision());
+        self.catalog.transact(&[], &[write]).await.map(drop)
+    }
+}
+
+fn waived_key(record: &RunRecord) -> String {
+    format!("{WAIVED}{}", record.facts.submission)
 }
 
 impl Membership {

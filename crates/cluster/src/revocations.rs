@@ -3,7 +3,7 @@
 use baton_catalog::{Catalog, Range, Revision, Unavailable};
 use baton_mirror::Term;
 use baton_protocol::{
-    access::{EVERYONE, Revocations, revocation_moment, revocation_number},
+    access::{EVERYONE, FIRST_MOMENT_MS, Revocations, revocation_moment, revocation_number, term_mark},
     copies::DURABLE_COPIES,
     stored::{seal, unseal},
 };
@@ -18,7 +18,8 @@ use crate::{
     message::{Reply, Request},
     mirrors::{
         layout::{REVOKED, overlay, staged_key},
-        state::Look,
+        reports::{Published, REPORTS},
+        state::{Look, unpack},
     },
 };
 
@@ -30,7 +31,7 @@ pub(crate) async fn in_closed_catalog(catalog: &dyn Catalog) -> Result<Revocatio
 
 /// What to store in place of `list`, if no token from before this `term` is to count.
 pub(crate) fn ending_all_tokens(mut list: Revocations, term: Term) -> Bytes {
-    list.insert(EVERYONE.into(), revocation_number(term.count, 0));
+    list.insert(EVERYONE.into(), revocation_number(term.count, term_mark(term.tag)));
     seal(&list)
 }
 
@@ -66,12 +67,29 @@ impl Membership {
         false
     }
 
-    /// The tag of the present term and its least revocation number, if the catalog does not answer yet. No revocation has then been
-    /// acknowledged since the tag was drawn.
-    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Unavailable> {
+    /// The tag of the present term, if the catalog does not answer yet. No revocation has then been acknowledged since it was drawn.
+    pub async fn recovering_term(&self) -> Result<Option<u64>, Unavailable> {
         let look = Look::at(&*self.registry.fleet.catalog).await?;
         let (term, is_recovering) = (look.state.control.term, look.state.control.confirmed().is_none());
-        Ok((look.is_current() && is_recovering).then_some((term.tag, revocation_number(term.count, 0))))
+        Ok((look.is_current() && is_recovering).then_some(term.tag))
+    }
+
+    /// The tag of an open catalog's term, and the least number that a revocation can get in it.
+    pub async fn open_term(&self) -> Result<(u64, u64), Unavailable> {
+        let term = self.registry.gate.read(&[]).await?.0.term;
+        Ok((term.tag, revocation_number(term.count, 0)))
+    }
+
+    /// What a closed catalog has of the revocations of this worker's cluster. `None` if nobody there knows of any cluster.
+    pub async fn revocations_while_closed(&self) -> Result<Option<Revocations>, Unavailable> {
+        let catalog = &*self.registry.fleet.catalog;
+        let (look, [reports]) = Look::with(catalog, [Range::prefix(REPORTS)]).await?;
+        let mut reports = reports.iter().filter_map(|entry| unpack::<Published>(&entry.value).ok());
+        Ok(match look.state.control.cluster() {
+            cluster if cluster != self.identity() => Some(Revocations::new()),
+            Some(_) => Some(in_closed_catalog(catalog).await?),
+            None => reports.any(|it| it.report.cluster().is_some()).then(Revocations::new),
+        })
     }
 
     /// Revokes the tokens that were made for `name` so far. With the very moment of the last revocation, this is a copy of that request.
@@ -81,7 +99,7 @@ impl Membership {
         let last = self.revoked.lock().get(name).copied();
         let number = match last {
             Some(last) if revocation_moment(last) == moment_ms => last,
-            _ => revocation_number(term.count, moment_ms.max(1)).max(last.unwrap_or(0) + 1),
+            _ => revocation_number(term.count, moment_ms.max(FIRST_MOMENT_MS)).max(last.unwrap_or(0) + 1),
         };
         self.store_revocations(&Revocations::from([(name.to_owned(), number)])).await
     }

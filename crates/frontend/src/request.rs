@@ -1,6 +1,9 @@
 //! Supervises the work for one request: it is charged to the caller, needs room, and ends when the client has gone.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use baton_host::{Shared, Turn};
 use baton_protocol::view::Refusal;
@@ -18,6 +21,7 @@ pub(crate) struct Request {
     /// For what it really allocates. The worker stops it as a last defence.
     account: Arc<Account>,
     shortage: Arc<Shared<Option<Shortage>>>,
+    audited_inputs: AtomicUsize,
 }
 
 /// The `tracing` target of the audit log.
@@ -29,7 +33,14 @@ impl Worker {
         let (account, shortage) = (Account::open(), Arc::<Shared<_>>::default());
         let told = shortage.clone();
         account.on_stop(move |cause| told.update(|shortage| *shortage = Some(cause.clone())));
-        let request = Request { caller: caller.into(), is_abandoned, reservation: Mutex::default(), account, shortage };
+        let request = Request {
+            caller: caller.into(),
+            is_abandoned,
+            reservation: Mutex::default(),
+            account,
+            shortage,
+            audited_inputs: 0.into(),
+        };
         Self { request: Some(Arc::new(request)), ..self.clone() }
     }
 
@@ -42,6 +53,14 @@ impl Worker {
     pub(crate) fn audit_input(&self, run: &str, table: &str, version: u64) {
         let by = self.request.as_ref().map(|request| &*request.caller).filter(|name| !name.is_empty());
         tracing::info!(target: AUDIT_TARGET, by, run, table, version, "input");
+        if let Some(request) = &self.request {
+            request.audited_inputs.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// How many such lines the request has caused.
+    pub fn audited_inputs(&self) -> usize {
+        self.request.as_ref().map_or(0, |request| request.audited_inputs.load(Relaxed))
     }
 
     /// The place of its jobs in the queue for the compute threads.

@@ -2,10 +2,15 @@
 
 use baton_protocol::{
     access::{Clearance, Restrictions, Revocations},
+    record::RunRecord,
     view::Refusal,
 };
 
-use crate::{Worker, unavailable};
+use crate::{
+    Worker,
+    runs::{Terms, check_owner},
+    unavailable,
+};
 
 impl Worker {
     /// The revocations that this worker has heard of.
@@ -24,8 +29,18 @@ impl Worker {
     }
 
     /// See [`Membership::recovering_term`](baton_cluster::Membership::recovering_term).
-    pub async fn recovering_term(&self) -> Result<Option<(u64, u64)>, Refusal> {
+    pub async fn recovering_term(&self) -> Result<Option<u64>, Refusal> {
         self.parts.membership.recovering_term().await.map_err(unavailable)
+    }
+
+    /// See [`Membership::open_term`](baton_cluster::Membership::open_term).
+    pub async fn open_term(&self) -> Result<(u64, u64), Refusal> {
+        self.parts.membership.open_term().await.map_err(unavailable)
+    }
+
+    /// See [`Membership::revocations_while_closed`](baton_cluster::Membership::revocations_while_closed).
+    pub async fn revocations_while_closed(&self) -> Result<Option<Revocations>, Refusal> {
+        self.parts.membership.revocations_while_closed().await.map_err(unavailable)
     }
 
     /// Revokes the tokens that were made for `name` up to that moment.
@@ -54,18 +69,56 @@ impl Worker {
     }
 
     /// Whether those who submitted this run may read all that it has saved. A restriction may have come since, and a refresh or
-    /// a batch may have led into one.
+    /// a batch may have led into one. Those that a `resume` has waived do not count.
     pub async fn may_deliver(&self, id: &str, uid: &str) -> Result<bool, Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.meant(&entry, id, &mut Some(uid.into())).await?;
+        self.has_right_to_deliver(record).await
+    }
+
+    async fn has_right_to_deliver(&self, record: &RunRecord) -> Result<bool, Refusal> {
         let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
         let Some(groups) = submission.groups.as_deref() else { return Ok(true) };
         let mut all = Restrictions::clone(&self.clearance.restrictions);
         for (_, theirs) in self.restrictions_of_others(&self.clearance.restrictions).await? {
             all.add(&theirs);
         }
-        let clearance = Clearance { restrictions: all.into(), groups: Some(groups.into()) };
-        Ok(clearance.meets_all(&record.facts.sources, &record.real_places))
+        let are_met = |restrictions: Restrictions| {
+            let clearance = Clearance { restrictions: restrictions.into(), groups: Some(groups.into()) };
+            clearance.meets_all(&record.facts.sources, &record.real_places)
+        };
+        if are_met(all.clone()) {
+            return Ok(true);
+        }
+        let waived = self.parts.registry.waived(record).await.map_err(unavailable)?;
+        all.data.retain(|it| !waived.data.contains(it));
+        all.connections.retain(|it| !waived.connections.contains(it));
+        Ok(are_met(all))
+    }
+
+    /// The part of a `resume` that lets a run deliver despite the restrictions that stop it, which the client meets. Tells whether any did.
+    pub(crate) async fn release_delivery(&self, id: &str, terms: &mut Terms) -> Result<bool, Refusal> {
+        if *self.clearance.restrictions == Restrictions::default() {
+            return Ok(false);
+        }
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut terms.uid).await?;
+        check_owner(record, terms.owner.as_deref())?;
+        let binding = self.clearance.restrictions.over(&record.facts.sources, &record.real_places);
+        // An admin who ends a pause or lifts a quota may be doing that for an outsider.
+        let has_other_aim = terms.owner.is_none() && (record.held || record.halt.is_some());
+        if has_other_aim
+            || record.facts.destinations.is_empty()
+            || binding == Restrictions::default()
+            || terms.quote.is_carried_out(record)
+            || self.has_right_to_deliver(record).await?
+        {
+            return Ok(false);
+        }
+        record.clone().take_order(terms.quote)?;
+        self.check_permission().await?;
+        self.parts.registry.waive(record, &binding).await.map_err(unavailable)?;
+        Ok(true)
     }
 
     /// See [`baton_connectors::guard_links_into`].

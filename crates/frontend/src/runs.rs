@@ -102,13 +102,15 @@ impl Worker {
     }
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
-    pub async fn control(&self, id: &str, control: Control, terms: Terms) -> Result<RunStatus, Refusal> {
+    pub async fn control(&self, id: &str, control: Control, mut terms: Terms) -> Result<RunStatus, Refusal> {
         let is_admin = terms.owner.is_none();
+        let is_released = control == Control::Resume && self.release_delivery(id, &mut terms).await?;
         let change = |record: &mut RunRecord| {
             if control == Control::Resume && record.is_over_quota() && !is_admin {
                 return Err(Refusal::Forbidden(format!("run {id} is over its quota; only an admin may resume it")));
             }
-            record.control(control)
+            // A run that has ended may still have rows to deliver.
+            record.control(control).or_else(|has_ended| if is_released { Ok(()) } else { Err(has_ended) })
         };
         let record = self.change(id, terms, change).await?;
         if record.wants_coordinator() {

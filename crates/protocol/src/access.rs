@@ -41,7 +41,15 @@ pub const fn revocation_number(term: u64, moment_ms: u64) -> u64 {
     term << MOMENT_BITS | revocation_moment(moment_ms)
 }
 
-/// The moment in such a number.
+/// A revocation by name has at least this moment, which was in 1987. Those before it are [marks](term_mark).
+pub const FIRST_MOMENT_MS: u64 = 1 << 39;
+
+/// What a revocation of [`EVERYONE`] has in place of a moment, if the term with this `tag` makes it as it opens.
+pub const fn term_mark(tag: u64) -> u64 {
+    tag % FIRST_MOMENT_MS
+}
+
+/// The moment in a revocation's number.
 pub const fn revocation_moment(number: u64) -> u64 {
     number % (1 << MOMENT_BITS)
 }
@@ -224,6 +232,17 @@ impl Sources {
 }
 
 impl Restrictions {
+    /// Those that a run with these sources falls under.
+    pub fn over(&self, sources: &Sources, real_places: &RealPlaces) -> Self {
+        let binds = |one: Self| {
+            !Clearance { restrictions: one.into(), groups: Some([].into()) }.meets_all(sources, real_places)
+        };
+        let mut found = self.clone();
+        found.data.retain(|it| binds(Self { data: vec![it.clone()], ..Self::default() }));
+        found.connections.retain(|it| binds(Self { connections: vec![it.clone()], ..Self::default() }));
+        found
+    }
+
     /// Adds those that it lacks, and tells whether there were any.
     pub fn add(&mut self, other: &Self) -> bool {
         let mut has_grown = false;

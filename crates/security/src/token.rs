@@ -34,13 +34,16 @@ pub struct Bearer {
 /// What a cluster has said when a token was made for it. With this, no clock decides whether the token is revoked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
-    /// The identity of the only cluster that takes the token.
+    /// The identity of the only cluster that takes the token. If it is empty, that is the one which is founded in [`Self::term`].
     pub cluster: String,
     /// The number of the last revocation that concerns its name, or 0. Each later one has a higher one, and so ends the token.
     pub revocation: u64,
     /// The identity of the copy of that cluster that it was made for, if any. No other site takes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy: Option<String>,
+    /// The tag of the catalog's term, if that was closed. Should this very term end all earlier tokens as it opens, it spares this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<u64>,
 }
 
 /// What a closed catalog asks of a token, written as the name of a group.
@@ -59,9 +62,10 @@ impl Recovery {
         groups.iter().find_map(|group| {
             let (term, scope) = match Vec::from_iter(group.strip_prefix("recovery-")?.split('_'))[..] {
                 [term] => (term, None),
-                [term, cluster, last] => {
-                    (term, Some(Scope { cluster: cluster.into(), revocation: number(last)?, copy: None }))
-                }
+                [term, cluster, last] => (
+                    term,
+                    Some(Scope { cluster: cluster.into(), revocation: number(last)?, copy: None, term: number(term) }),
+                ),
                 _ => return None,
             };
             // People may be in a group such as `recovery-2`.

@@ -57,12 +57,20 @@ impl Hidden {
         std::net::TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0))?.local_addr().map(Self::Loopback)
     }
 
-    /// It is not in the `member`'s own folder, as many tools cannot copy a socket.
+    /// It is not in the `member`'s own folder, as many tools cannot copy a socket. Its name is random, so that no other user
+    /// can have it, and begins like those that the member has left before, which are removed.
     pub fn in_private(member: &Path) -> io::Result<Self> {
         let member = fs::metadata(member)?;
-        let folder = std::env::temp_dir().join(format!(".baton-etcd-{}-{}", member.dev(), member.ino()));
-        let _ = fs::remove_dir_all(&folder);
-        fs::DirBuilder::new().mode(0o700).create(&folder)?;
+        let (shared, prefix) = (std::env::temp_dir(), format!(".baton-etcd-{}-{}-", member.dev(), member.ino()));
+        for entry in fs::read_dir(&shared).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(&prefix) {
+                let _ = fs::remove_dir_all(entry.path());
+            }
+        }
+        let folder = shared.join(format!("{prefix}{:x}", rand::random::<u64>()));
+        fs::DirBuilder::new().mode(0o700).create(&folder).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot make {}; check TMPDIR: {error}", folder.display()))
+        })?;
         Ok(Self::File(folder, OnceLock::new()))
     }
 

@@ -85,7 +85,12 @@ pub async fn token(args: TokenArgs, format: Format) -> Result<()> {
         }
     };
     let token = authority.token(&name, admin, &groups, days, scope.clone())?;
-    let cluster = scope.map(|scope| scope.cluster);
+    let mut cluster = scope.map(|scope| scope.cluster);
+    if cluster.take_if(|cluster| cluster.is_empty()).is_some() {
+        show::note(
+            "these workers know of no cluster yet; the token is for a new one that they found before the catalog restarts",
+        );
+    }
     format
         .answer(json!({ "name": name, "admin": admin, "groups": groups, "cluster": cluster, "token": token }), &token);
     Ok(())

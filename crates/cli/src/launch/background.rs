@@ -124,7 +124,7 @@ impl Background {
         self.apply_quota(&options)?;
         let host = self.apply_host(&options)?;
         if self.file.secured.is_none() {
-            options.insecure.is_exposed(&format!("{host}:0"), "--secure")?;
+            self.apply_insecure(&options, &host)?;
         }
         let new = self.new_nodes(&options, &host)?;
         let workers = self.file.with_role(Role::Worker).count().max(options.workers.unwrap_or(0));
@@ -135,7 +135,7 @@ impl Background {
             threads: self.file.threads.unwrap_or_else(|| resources::threads_each(workers)),
             tls: self.file.secured.as_ref().map(|secured| secured.tls.clone()),
             peer_tls: self.peer_tls(&host)?,
-            insecure: options.insecure.insecure,
+            insecure: self.file.insecure == Some(true),
             allow_data: self.file.allow_data.clone(),
             restrict: self.file.restrict.clone(),
             quota: self.file.quota,
@@ -159,7 +159,7 @@ impl Background {
                 .map(|started| wait_until_ready(started, is_alone, &settings, &transport, credentials.as_ref()));
             interrupt.unless(waits.buffer_unordered(ASKED_AT_ONCE).try_collect::<()>()).await?;
         }
-        if let Some(secured) = self.file.secured.as_ref().filter(|_| !self.file.has_one_machine()) {
+        if let Some(secured) = &self.file.secured {
             interrupt.unless(secured.provide_token(&self.path())).await?;
         }
         Ok(count)
@@ -173,6 +173,18 @@ impl Background {
             bail!("the running workers have other data roots; run `baton down` first, or leave out --allow-data");
         }
         self.file.allow_data = roots.names().to_vec();
+        Ok(())
+    }
+
+    /// Takes in whether other users are let in. All nodes must agree on that.
+    fn apply_insecure(&mut self, options: &UpOptions, host: &str) -> Result<()> {
+        let wanted = options.insecure.insecure.or(self.file.insecure).unwrap_or(false);
+        Insecure { insecure: Some(wanted) }.is_exposed(&format!("{host}:0"), "--secure")?;
+        if self.file.insecure == Some(!wanted) && self.file.nodes.iter().any(|it| !it.process.state().is_over()) {
+            let how = if wanted { "without" } else { "with" };
+            bail!("the running nodes were started {how} --insecure; run `baton down` first");
+        }
+        self.file.insecure = Some(wanted);
         Ok(())
     }
 

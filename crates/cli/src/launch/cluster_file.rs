@@ -26,6 +26,7 @@ pub struct ClusterFile {
     pub machines: Option<usize>,
     pub memory_bytes: Option<u64>,
     pub threads: Option<usize>,
+    pub insecure: Option<bool>,
     #[serde(default)]
     pub allow_data: Vec<String>,
     #[serde(flatten)]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use baton_protocol::access::revocation_moment;
+use baton_protocol::access::{FIRST_MOMENT_MS, revocation_moment};
 use baton_security::{Authority, Bearer, Files};
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +55,13 @@ impl Secured {
             Err(_) if found.is_some() => return Ok(()),
             scope => scope?,
         };
-        let is_by_name = revocation_moment(scope.revocation) > 0;
+        let is_by_name = revocation_moment(scope.revocation) >= FIRST_MOMENT_MS;
         let stays = |found: Bearer| {
+            if found.scope.as_ref().is_some_and(|its| its.cluster.is_empty()) {
+                return is_by_name;
+            } else if scope.cluster.is_empty() {
+                return true;
+            }
             found
                 .scope
                 .as_ref()

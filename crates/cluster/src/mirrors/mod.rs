@@ -27,7 +27,7 @@ pub(crate) mod message;
 mod migration;
 mod open;
 mod opener;
-mod reports;
+pub(crate) mod reports;
 mod roster;
 pub(crate) mod silence;
 mod spread;
