@@ -431,8 +431,9 @@ def test_a_label_that_is_not_compared_with_its_column_excuses_nothing(sql, tmp_p
         ("id,paid,days\n7,100,1\n8,200,5\n9,300,\n", ""),
         ("id,paid,days\n1,100,1\n2,200,5\n3,300,\n", ""),
         ("id,paid\nA,100\nB,150\n,350\n", ""),
+        ("paid,note\n100,\n100,x\n100,\n300,\n", ""),
     ],
-    ids=range(13),
+    ids=range(14),
 )
 def test_totals_can_be_left_out_in_any_way_and_a_last_kind_is_none(text, rest, cluster, tmp_path):
     assert rows(cluster, *write(tmp_path, {"t.csv": text}, f"{SUM} {rest}")) == [(600,)]
@@ -459,11 +460,53 @@ def test_a_claim_with_an_id_is_no_total_of_those_around_it(kind, cluster, tmp_pa
     assert rows(cluster, *stream(tmp_path, [batch] * 2, SUM)) == [(4000,)] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="any test of the empty column excuses the row, and so does another blank there")
-@pytest.mark.parametrize(("kind", "more"), [("Fire", ", count(*) FILTER (WHERE kind = 'Fire')"), ("", "")])
-def test_a_row_without_a_label_is_refused_until_it_is_left_out(kind, more, tmp_path):
-    found = {"t.csv": f"kind,paid\nGlass,100\n{kind},250\nTheft,300\n,650\n"}
-    assert "row of totals" in refusal(*write(tmp_path, found, f"SELECT sum(paid){more} FROM t"))
+AUTOSUM = "kind,day,paid\nGlass,2024-01-01,100\nFire,2024-01-02,200\nTheft,2024-02-01,300\n,,600\n"
+KINDS = "(VALUES ('Glass'), ('Fire'), ('Theft')) v(k)"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{SUM} LEFT JOIN {KINDS} ON k = kind",
+        f"{SUM} WHERE NOT EXISTS (SELECT 1 FROM {KINDS} WHERE k = kind)",
+        f"{SUM} WHERE kind = 'Fire' OR paid > 0",
+        f"{SUM} WHERE kind IS NULL OR kind <> 'Fire'",
+        f"{SUM} WHERE coalesce(kind, '') <> 'Fire'",
+        f"{SUM} WHERE kind IS DISTINCT FROM 'Fire'",
+        f"{SUM} WHERE kind = 'Fire' UNION ALL {SUM}",
+        "SELECT sum(paid), sum(CASE WHEN kind = '' THEN paid END) FROM t",
+        "SELECT sum(paid), count(*) FILTER (WHERE kind = 'Fire') FROM t",
+        "SELECT whole FROM (SELECT kind, sum(paid) OVER () AS whole FROM t) WHERE kind = 'Fire'",
+    ],
+)
+def test_a_row_without_a_label_is_refused_until_it_is_left_out(sql, tmp_path):
+    assert "row of totals" in refusal(*write(tmp_path, {"t.csv": AUTOSUM}, sql))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{SUM} JOIN {KINDS} ON k = kind",
+        f"{SUM} RIGHT JOIN {KINDS} ON k = kind",
+        f"{SUM} LEFT JOIN {KINDS} ON k = kind WHERE k IS NOT NULL",
+        f"{SUM} WHERE kind IN (SELECT k FROM {KINDS})",
+        f"{SUM} WHERE kind NOT IN ('Flood', 'Hail') AND paid > 0",
+        f"{SUM} WHERE kind IS NOT NULL OR day IS NOT NULL",
+        f"{SUM} WHERE coalesce(kind, '') <> ''",
+        f"{SUM} WHERE extract(year FROM day) = 2024",
+        f"{SUM} WHERE kind IS NULL",
+        "SELECT sum(paid) FILTER (WHERE kind IS NOT NULL) FROM t",
+        "SELECT sum(CASE WHEN lower(kind) LIKE '%' THEN paid ELSE 0 END) FROM t",
+        "SELECT sum(x) FROM (SELECT sum(paid) AS x FROM t GROUP BY kind HAVING kind <> '')",
+    ],
+)
+def test_a_row_without_a_label_can_be_left_out_in_many_ways(sql, cluster, tmp_path):
+    assert rows(cluster, *stream(tmp_path, [AUTOSUM] * 2, sql)) == [(600,)] * 2
+
+
+def test_another_blank_does_not_hide_a_row_of_totals(tmp_path):
+    found = {"t.csv": "kind,paid\nGlass,100\n,250\nTheft,300\n,650\n"}
+    assert "row of totals" in refusal(*write(tmp_path, found, SUM))
 
 
 def test_a_join_leaves_out_the_totals_of_both_sides(cluster, tmp_path):

@@ -1,17 +1,19 @@
 # A row of totals without a label was counted
 
-**State:** open. **Found by:** the second independent check of the inputs and clients.
+**State:** fixed. **Found by:** the second independent check of the inputs and clients, and the review of the first fix.
 
 **How it showed.** The row of Excel's AutoSum, or pandas' `All`, doubled every sum.
 
 **Cause.** A file was added up only if it had a word such as `Total`.
 
-**Fix.** It is also added up if its last row is the only one to be empty, or to say `All`, in some column. That row is refused if it has
-no other text and adds up, until a query tests that column in any way.
+**Fix.** It is also added up if its last row is empty in a column that most rows fill, or is the only one to say `All`. That row is refused if it has
+no other text and adds up. `crates/sql/src/compile/blank_rows.rs` follows its NULLs through the graph, and excuses it only if a filter, a join or
+an aggregate drops it on every way to a sink or a state table. A filter that is just `IS NULL` names the row, which is the way to keep it.
 
-**Test.** In `tests/test_csv_guesses.py`: `test_a_last_row_that_adds_up_needs_no_label`, `test_a_later_batch_that_would_be_misread_fails`.
+**Failed attempt.** Any test of the column excused the row, so a `LEFT JOIN`, a `CASE` or a `FILTER` let it be counted. Another blank in the column hid it.
 
-**Left.** The review of this fix found that a `LEFT JOIN`, a `CASE` or a `FILTER` on that column excuses the row without leaving it out, and that
-another blank in the column hides it. Expected to fail: `test_a_row_without_a_label_is_refused_until_it_is_left_out`.
+**Test.** In `tests/test_csv_guesses.py`: `test_a_last_row_that_adds_up_needs_no_label`, `test_a_later_batch_that_would_be_misread_fails`,
+`test_a_row_without_a_label_is_refused_until_it_is_left_out`, `test_a_row_without_a_label_can_be_left_out_in_many_ways`, `test_another_blank_does_not_hide_a_row_of_totals`.
 
-**Cost.** Such a file is read once more. Subtotals without a label are not found.
+**Cost.** Such a file is read once more. A filter that cannot be worked out, such as a function of a `coalesce`, needs an `IS NOT NULL` beside it.
+Subtotals without a label are not found, nor is a row that is blank only where most others are.

@@ -331,9 +331,22 @@ def test_a_union_with_text_does_not_count_a_uuid_twice(connected, database):
     assert connected.cluster.command("status", run, "--follow", check=False).returncode or connected.totals(run) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R2-N-postgres-a-cast-uuid-fails-a-join")
 def test_a_uuid_that_is_cast_to_text_is_compared_as_text(connected, database):
-    database.query(f"CREATE TABLE hashed AS SELECT '{UUID}'::uuid AS id, md5('a') AS s")
-    steps = {"totals": "SELECT count(*) AS total FROM t WHERE CAST(id AS TEXT) = s"}
-    run = connected.cluster.submit(connected.workflow({"t": table("hashed")}, steps), connected.root)
-    assert connected.cluster.command("status", run, "--follow", check=False).returncode == 0
+    database.query(
+        f"""CREATE TABLE hashed AS SELECT '{UUID}'::uuid AS id, '10.0.0.1'::cidr AS net, '10.0.0.1'::inet AS ip,
+        '08:00:2b:01:02:03'::macaddr AS mac, s
+        FROM unnest(ARRAY['{UUID}', '{UUID.upper()}', md5('a'), '10.0.0.1', '10.0.0.1/32', '08002B010203']) s"""
+    )
+    for query in (
+        "SELECT count(*) FROM t WHERE CAST(id AS TEXT) = s OR net::text = s OR mac::varchar = s",
+        "SELECT count(*) FROM t JOIN t u ON t.id::text = u.s",
+        "SELECT count(*) FROM (SELECT DISTINCT id::text AS ref FROM t) u JOIN t ON ref = s",
+        "SELECT count(*) FROM t WHERE s IN (SELECT id::text FROM t)",
+        f"SELECT count(*) FROM t WHERE id::text = '{UUID.upper()}'",
+    ):
+        [(expected,)] = database.query(f"WITH t AS (TABLE hashed) {query}")
+        assert values(connected, "hashed", query) == [expected], query
+    # PostgreSQL's cast would add the mask.
+    workflow = connected.workflow({"t": table("hashed")}, {"s": "SELECT s FROM t WHERE ip::text = '10.0.0.1/32'"})
+    refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
+    assert "its type inet does" in refused.output

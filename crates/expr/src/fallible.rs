@@ -133,7 +133,7 @@ fn always_fits(from: &DataType, to: &DataType) -> bool {
     match to {
         DataType::Float32 if matches!(from, DataType::Float64 | DataType::Decimal256(..)) => false,
         DataType::Float32 | DataType::Float64 if from.is_numeric() => true,
-        DataType::Float64 | DataType::Utf8 => is_plain,
+        DataType::Float64 | DataType::Utf8 => is_plain || from == to,
         _ if to.is_signed_integer() && from.is_integer() => from.primitive_width() < to.primitive_width(),
         _ => to.is_integer() && *from == DataType::Boolean,
     }

@@ -88,6 +88,7 @@ impl Tracker {
         if scope.iter().any(|column| column.doubt.is_some()) {
             tracker.expr(condition, &Vec::from_iter(scope.iter().map(|column| column.doubt.clone())));
         }
+        drop_text_casts(condition);
         tracker.errors().into_iter().next().map_or(Ok(()), |(_, sql_error)| Err(sql_error))
     }
 
@@ -186,7 +187,7 @@ impl Tracker {
     /// One side of a comparison. If it is cast, that may be for no other reason than the other side's type.
     fn operand(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Option<Comparison>) -> Option<Arc<Doubt>> {
         match (&mut expr.kind, comparison) {
-            (ExprKind::Cast(text), _) if text.data_type == DataType::Utf8 => {
+            (ExprKind::Cast(text), _) if text.data_type == DataType::Utf8 && expr.data_type != DataType::Utf8 => {
                 self.compared(text, columns, Comparison::Conversion);
             }
             (_, Some(comparison)) => return self.compared(expr, columns, comparison),
@@ -237,7 +238,7 @@ impl Tracker {
 
     /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
     fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) -> Option<Arc<Doubt>> {
-        if matches!(expr.kind, ExprKind::Cast(_)) {
+        if matches!(expr.kind, ExprKind::Cast(_)) && !is_text_cast(expr) {
             return self.operand(expr, columns, None);
         }
         let doubt = self.expr(expr, columns);
@@ -260,8 +261,15 @@ impl Tracker {
 
     /// The doubt about the expression's values.
     fn expr(&mut self, expr: &mut Expr, columns: &Doubts) -> Option<Arc<Doubt>> {
+        let is_text_cast = is_text_cast(expr);
         match &mut expr.kind {
             ExprKind::Column(column) => return columns[*column].clone(),
+            // PostgreSQL's cast gives these the texts that they have here. It gives an `inet` a mask.
+            ExprKind::Cast(value) if is_text_cast => {
+                let doubt = self.expr(value, columns);
+                return doubt
+                    .filter(|it| !matches!(it.suspicion, Suspicion::Uuids | Suspicion::Networks | Suspicion::Macs));
+            }
             ExprKind::Binary(Operator::StringConcat, left, right) => {
                 let doubts = [left, right].map(|side| self.expr(side, columns));
                 self.examined.extend(doubts.into_iter().flatten());
@@ -336,6 +344,19 @@ impl Tracker {
         }
         None
     }
+}
+
+/// Whether it is a written cast of a text to a text, which matters only to doubts.
+pub fn is_text_cast(expr: &Expr) -> bool {
+    expr.data_type == DataType::Utf8 && matches!(&expr.kind, ExprKind::Cast(text) if text.data_type == DataType::Utf8)
+}
+
+pub fn drop_text_casts(expr: &mut Expr) {
+    expr.visit_mut(&mut |part| {
+        if is_text_cast(part) {
+            *part = part.children()[0].clone();
+        }
+    });
 }
 
 /// Whether the same fields equal this constant, whatever their type: it is zero, or a text that is no number or date.

@@ -214,20 +214,21 @@ pub enum Habit {
 /// A constant text of a query, by which it may single out a row of totals.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryText {
-    /// As it is written. Any test of the column also gives an empty one, as it can single out a row without a label.
+    /// As it is written. An empty one says that no result counts a row that is NULL in the column.
     pub text: String,
     /// Whether capitals and spaces count, because it is compared with an input's values as they are.
     pub is_exact: bool,
-    /// The input's column that it is compared with.
+    /// The input's column that it is compared with. An empty text may have a line for each of several that must all be NULL.
     pub column: String,
     /// Whether it is a pattern of `LIKE`.
     pub is_pattern: bool,
 }
 
 impl QueryText {
-    /// Whether it singles out the rows with this `label` in this `column`.
-    pub fn names(&self, label: &str, column: &str) -> bool {
-        if self.column != column {
+    /// Whether it singles out the rows with this `label` in all these `columns`.
+    pub fn names(&self, label: &str, columns: &[&str]) -> bool {
+        let is_about_them = columns.contains(&&*self.column) || self.column.split('\n').all(|it| columns.contains(&it));
+        if !is_about_them || self.text.is_empty() != label.is_empty() {
             return false;
         }
         let fold = |text: &str| if self.is_exact { text.to_owned() } else { text.trim().to_lowercase() };

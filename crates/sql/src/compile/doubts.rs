@@ -19,13 +19,15 @@ impl Compiler<'_> {
         if streams.is_empty() && self.doubts().next().is_none() {
             return;
         }
-        let texts = Vec::from_iter(constant_texts(graph).into_iter().map(Arc::new));
+        let facts = Vec::from_iter(self.facts.iter().flatten());
+        let may_have_totals =
+            |at: usize| streams.contains(&at) || facts[at].doubts.iter().any(|it| it.suspicion == Suspicion::Totals);
+        let texts = Vec::from_iter(constant_texts(graph, may_have_totals).into_iter().map(Arc::new));
         let mut compared = compared_columns(graph.clone(), &streams);
         for &stream in &streams {
             let accepted = &mut Arc::make_mut(&mut graph.inputs[stream].spec).accepted;
             (accepted.texts, accepted.compared) = (texts[stream].clone(), std::mem::take(&mut compared[stream]));
         }
-        let facts = Vec::from_iter(self.facts.iter().flatten());
         let by_column = facts.iter().map(|input| {
             let doubt = |name: &String| input.doubts.iter().find(|it| it.column == *name).cloned().map(Arc::new);
             input.schema.fields().iter().map(|field| doubt(field.name())).collect()
@@ -138,5 +140,6 @@ fn names(sql: &str, column: &str) -> bool {
 /// Whether there is a row of totals that no query singles out by one of these `texts`. It would double every sum.
 fn counts_totals(texts: &BTreeSet<QueryText>, doubt: &Doubt) -> bool {
     let (Suspicion::Totals, Some((label, others))) = (doubt.suspicion, &doubt.quoted) else { return false };
-    !others.lines().chain([&*doubt.column]).any(|column| texts.iter().any(|text| text.names(label, column)))
+    let columns = Vec::from_iter(others.lines().chain([&*doubt.column]));
+    !texts.iter().any(|text| text.names(label, &columns))
 }

@@ -4,6 +4,7 @@
 
 mod access;
 mod assemble;
+mod blank_rows;
 mod doubts;
 mod tables;
 mod texts;
@@ -37,6 +38,7 @@ pub fn compile(
     let mut graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
     if let Some(graph) = graph.as_mut().filter(|_| compiler.diagnostics.is_empty()) {
         compiler.check_doubts(graph);
+        graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut()).for_each(crate::doubts::drop_text_casts);
     }
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));

@@ -10,11 +10,14 @@ use datafusion_expr::Operator::{
     self, Eq, ILikeMatch, IsDistinctFrom, IsNotDistinctFrom, LikeMatch, NotEq, NotILikeMatch, NotLikeMatch,
 };
 
+use super::blank_rows::dropping_sets;
+use crate::doubts::is_text_cast;
+
 /// An input's position, and that of one of its columns.
 type InputColumn = (usize, usize);
 
 /// By input.
-pub(super) fn constant_texts(graph: &Graph) -> Vec<BTreeSet<QueryText>> {
+pub(super) fn constant_texts(graph: &Graph, may_have_totals: impl Fn(usize) -> bool) -> Vec<BTreeSet<QueryText>> {
     let (tests, mut texts) = (tests(graph), vec![BTreeSet::new(); graph.inputs.len()]);
     let sides = || tests.iter().flat_map(|(operator, one, other)| [(*operator, one, other), (*operator, other, one)]);
     // What leaves a row out of one input also leaves out the row that would be joined to it.
@@ -31,7 +34,19 @@ pub(super) fn constant_texts(graph: &Graph) -> Vec<BTreeSet<QueryText>> {
         for &(input, at) in value.columns.iter().chain(partners.flat_map(|(.., partner)| &partner.columns)) {
             let column = graph.inputs[input].schema.field(at).name();
             let of = |text: &&str| QueryText { text: (*text).into(), column: column.clone(), is_exact, is_pattern };
-            texts[input].extend(other.constants.iter().chain([&""]).map(of));
+            texts[input].extend(other.constants.iter().filter(|text| !text.is_empty()).map(of));
+        }
+    }
+    let tested = BTreeSet::from_iter(sides().flat_map(|(_, value, _)| value.columns.iter().copied()));
+    for (input, texts) in texts.iter_mut().enumerate().filter(|(input, _)| may_have_totals(*input)) {
+        for set in dropping_sets(graph, input, tested.iter().filter(|it| it.0 == input).map(|it| it.1)) {
+            let names = Vec::from_iter(set.iter().map(|&at| graph.inputs[input].schema.field(at).name().as_str()));
+            texts.insert(QueryText {
+                text: String::new(),
+                column: names.join("\n"),
+                is_exact: true,
+                is_pattern: false,
+            });
         }
     }
     texts
@@ -122,7 +137,7 @@ impl<'a> Origins<'a> {
                 ExprKind::Column(at) => pending.extend(column_among(graph, nodes, *at)),
                 ExprKind::Literal(constant) => self.constants.extend(texts([constant])),
                 _ => {
-                    self.is_unchanged = false;
+                    self.is_unchanged &= is_text_cast(part);
                     parts.extend(part.children().into_iter().filter(|it| it.data_type != DataType::Boolean));
                 }
             }

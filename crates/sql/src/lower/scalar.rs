@@ -108,6 +108,16 @@ impl Site<'_, '_> {
             TryCast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type(), df::try_cast) => {
                 try_cast(self.expr(&exact)?, in_plan(it.field.data_type()))?
             }
+            // Only a query writes such a cast. It stays until the doubts have been followed, as it ends some.
+            Cast(df::Cast { expr: value, field }) | TryCast(df::TryCast { expr: value, field })
+                if *field.data_type() == DataType::Utf8
+                    && value.get_type(&self.scope.schema).is_ok_and(|it| it == DataType::Utf8) =>
+            {
+                match self.cast(value, &DataType::Utf8, by_name)? {
+                    text if constant_of(&text).is_some() => text,
+                    text => Expr { kind: ExprKind::Cast(text.into()), data_type: DataType::Utf8 },
+                }
+            }
             Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => negate(it.negated, in_list(self.expr(&it.expr)?, self.exprs(&it.list)?)?),

@@ -102,8 +102,8 @@ impl Later {
         }
         let found = if self.totals.is_suspect() { totals::find(file.clone(), spec, true)? } else { Vec::new() };
         let is_named = |it: &totals::Totals| {
-            let mut columns = it.also_in.iter().chain([&it.column]);
-            columns.any(|column| spec.accepted.texts.iter().any(|text| text.names(&it.label, column)))
+            let columns = Vec::from_iter(it.also_in.iter().chain([&it.column]).map(String::as_str));
+            spec.accepted.texts.iter().any(|text| text.names(&it.label, &columns))
         };
         let Some(totals::Totals { column, label, .. }) = found.iter().find(|it| !is_named(it)) else { return Ok(()) };
         let (cause, advice) = (baton_types::odd_row(label, column), "remove that row, or leave it out with WHERE");

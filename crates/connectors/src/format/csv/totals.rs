@@ -1,7 +1,7 @@
 //! Finds the rows of a file that are not data: those that sum up others, and those that repeat the header.
 //!
 //! `Total` is also a kind of loss and the name of a firm, so a label alone proves nothing. A file that has one, or that ends
-//! with a row that lacks what all others have, is read again to see where the label stands and what its rows add up to.
+//! with a row that lacks what most others have, is read again to see where the label stands and what its rows add up to.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -55,9 +55,10 @@ pub(super) struct Totals {
 #[derive(Default)]
 pub(super) struct Watch {
     has_label: bool,
-    /// By field, whether some row has been [silent](is_silent) in it.
-    was_silent: Vec<bool>,
-    /// Whether the last row is the first to be so in some field.
+    rows: u64,
+    /// By field, how many rows have been [silent](is_silent) in it.
+    silent: Vec<u64>,
+    /// Whether the last row is so in a field where that [is rare](is_rare).
     ends_oddly: bool,
 }
 
@@ -66,11 +67,12 @@ impl Watch {
     #[inline]
     pub fn observe(&mut self, sheet: &Sheet) -> Result<()> {
         self.has_label = self.has_label || sheet.records.fields()?.any(is_label) || repeats_header(sheet)?;
-        self.was_silent.resize(self.was_silent.len().max(sheet.records.width()), false);
-        self.ends_oddly = false;
-        for (field, was_silent) in sheet.records.fields()?.zip(&mut self.was_silent) {
-            if !*was_silent && is_silent(sheet.notation.text(field)) {
-                (*was_silent, self.ends_oddly) = (true, true);
+        self.silent.resize(self.silent.len().max(sheet.records.width()), 0);
+        (self.rows, self.ends_oddly) = (self.rows + 1, false);
+        for (field, silent) in sheet.records.fields()?.zip(&mut self.silent) {
+            if is_silent(sheet.notation.text(field)) {
+                *silent += 1;
+                self.ends_oddly |= is_rare(*silent, self.rows);
             }
         }
         Ok(())
@@ -85,6 +87,11 @@ impl Watch {
 #[inline]
 fn is_silent(text: &str) -> bool {
     text.is_empty() || LAST_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
+}
+
+/// Whether most rows before the last have a value, if it is one of so many that are `silent`.
+fn is_rare(silent: u64, rows: u64) -> bool {
+    silent == 1 || 2 * silent <= rows
 }
 
 /// Such as `Total:`, `North Total` or `** Sum of 3 claims`.
@@ -302,7 +309,7 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
     Ok(found)
 }
 
-/// As a spreadsheet's AutoSum makes it: it adds up, has no text, and is silent where no other row is.
+/// As a spreadsheet's AutoSum makes it: it adds up, has no text, and is silent where few other rows are.
 fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Totals> {
     let has_text = |it: &Seen| !is_silent(&it.last) && amounts(&it.last) == [None; 2];
     let adds_up = |sign: usize| {
@@ -319,9 +326,11 @@ fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Tot
         })
     };
     (!seen.iter().any(has_text) && (0..2).any(adds_up)).then_some(())?;
-    let silent = sheet.columns.iter().zip(seen).filter(|(_, it)| it.silent == 1 && is_silent(&it.last));
-    let label = silent.clone().map(|(_, it)| &it.last).max()?;
-    let mut columns = silent.filter(|(_, it)| it.last == *label).map(|((name, _), _)| name.clone());
+    let mut silent = Vec::from_iter(sheet.columns.iter().zip(seen).filter(|(_, it)| is_silent(&it.last)));
+    silent.sort_by_key(|(_, it)| it.silent);
+    let is_odd = |it: &Seen| it.silent == 1 || (it.last.is_empty() && is_rare(it.silent, rows));
+    let label = silent.iter().filter(|(_, it)| is_odd(it)).map(|(_, it)| &it.last).max()?;
+    let mut columns = silent.iter().filter(|(_, it)| it.last == *label).map(|((name, _), _)| name.clone());
     Some(Totals { column: columns.next()?, label: label.clone(), also_in: columns.collect() })
 }
 
