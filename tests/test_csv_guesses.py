@@ -468,6 +468,7 @@ KINDS = "(VALUES ('Glass'), ('Fire'), ('Theft')) v(k)"
     "sql",
     [
         f"{SUM} LEFT JOIN {KINDS} ON k = kind",
+        f"{SUM} LEFT JOIN {KINDS} ON k = kind WHERE k IS NULL",
         f"{SUM} WHERE NOT EXISTS (SELECT 1 FROM {KINDS} WHERE k = kind)",
         f"{SUM} WHERE kind = 'Fire' OR paid > 0",
         f"{SUM} WHERE kind IS NULL OR kind <> 'Fire'",

@@ -8,7 +8,7 @@
 
 **Fix.** It is also added up if its last row is empty in a column that most rows fill, or is the only one to say `All`. That row is refused if it has
 no other text and adds up. `crates/sql/src/compile/blank_rows.rs` follows its NULLs through the graph, and excuses it only if a filter, a join or
-an aggregate drops it on every way to a sink or a state table. A filter that is just `IS NULL` names the row, which is the way to keep it.
+an aggregate drops it on every way to a sink or a state table. A filter of the input that is just `IS NULL` names the row, which is the way to keep it.
 
 **Failed attempt.** Any test of the column excused the row, so a `LEFT JOIN`, a `CASE` or a `FILTER` let it be counted. Another blank in the column hid it.
 

@@ -61,8 +61,13 @@ fn passed(graph: &Graph, relation: &Relation, rows: &[Option<Row>]) -> Option<Ro
     };
     match relation {
         Relation::Project(_, exprs) => Some(known(exprs)),
-        // To ask for just such rows is to name them, which is the way to keep one.
-        Relation::Filter(_, test @ Expr { kind: ExprKind::IsNull(_), .. }) if value(test, &row).is_some() => None,
+        // To ask the input for just such rows is to name them, which is the way to keep one.
+        Relation::Filter(below, Expr { kind: ExprKind::IsNull(tested), .. })
+            if matches!(graph.nodes[*below].relation, Relation::Input(_))
+                && tested.as_column().is_some_and(|at| row.contains_key(&at)) =>
+        {
+            None
+        }
         Relation::Filter(_, condition) if rejects(condition, &row) => None,
         Relation::Aggregate(_, groups) if !groups.calls.is_empty() && groups.calls.iter().all(skips) => None,
         Relation::Aggregate(_, groups) => Some(known(&groups.keys)),
