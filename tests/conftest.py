@@ -5,6 +5,7 @@ import pytest
 import oracle
 from harness import ROOT, Cluster, claims_data
 from harness.command import TARGET
+from harness.s3 import S3, Proxy
 
 # With this limit some channels stay quiet and some go direct, even on this little data.
 # Its runs also leave their random plans for cheaper ones, if they last long enough.
@@ -103,10 +104,23 @@ def claims(cache):
     return claims_data(cache, 100_000)
 
 
+@pytest.fixture(scope="module")
+def s3():
+    with S3() as s3:
+        yield s3
+
+
+@pytest.fixture
+def proxy(s3):
+    with Proxy(s3) as proxy:
+        yield proxy
+
+
 @pytest.fixture(scope="session")
-def earlier():
-    """The binary of the release before."""
-    binary = TARGET / "earlier" / (ROOT / "tests/editions/release-before.txt").read_text().strip() / "baton"
+def earlier(request):
+    """The binary of the release before, unless the test names another."""
+    commit = getattr(request, "param", None) or (ROOT / "tests/editions/release-before.txt").read_text().strip()
+    binary = TARGET / "earlier" / commit / "baton"
     if not binary.exists():
-        pytest.skip("`scripts/build-earlier` has not built the release before; it needs the git history")
+        pytest.skip(f"`scripts/build-earlier {commit}` has not built that release; it needs the git history")
     return binary.resolve()

@@ -92,3 +92,14 @@ def test_the_catalog_has_no_partitions_value_even_after_a_restore(runs, kind, tm
         new.command("status", fork, "--follow")
         assert new.command("table", fork, "sinks/out", "--format", "csv").stdout.split()[-1] == "2,1"
         assert not has_a_name(new)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S11-values-of-rows-reach-the-catalog.md")
+def test_nor_does_a_reason_bring_one_there(runs):
+    runs.batch(1, {"n": [1]})
+    (folder := runs.data / f"days/2/name={NAMES[0]}").mkdir(parents=True)
+    (folder / "a.parquet").write_text("torn")
+    (runs.data / "days/2/_SUCCESS").touch()
+    run = runs.submit(reading("days/{iteration}/"))
+    runs.failure(run)
+    assert not has_a_name(runs.cluster)

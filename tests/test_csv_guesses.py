@@ -510,6 +510,12 @@ def test_another_blank_does_not_hide_a_row_of_totals(tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, found, SUM))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md")
+def test_totals_with_another_text_are_refused_though_the_label_is_last(tmp_path):
+    found = {"t.csv": "currency,paid,kind\nEUR,100,Glass\nEUR,250,Fire\nEUR,300,Theft\nEUR,650,Total\n"}
+    assert "row of totals" in refusal(*write(tmp_path, found, SUM))
+
+
 def test_a_join_leaves_out_the_totals_of_both_sides(cluster, tmp_path):
     sql, inputs = "SELECT sum(u.paid) FROM t JOIN u ON t.id = u.id WHERE t.id <> 'Total'", {"t": "t.csv", "u": "t.csv"}
     assert rows(cluster, *write(tmp_path, {"t.csv": LOSSES}, sql, inputs=inputs)) == [(600,)]

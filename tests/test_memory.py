@@ -48,9 +48,12 @@ PAUSING = {
 }
 
 
+def size_mib(pid, field):
+    return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+
+
 def sizes_mib(cluster, field):
-    statuses = [Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.nodes("worker")]
-    return [int(re.search(rf"{field}:\s+(\d+)", status)[1]) >> 10 for status in statuses]
+    return [size_mib(node["pid"], field) for node in cluster.nodes("worker")]
 
 
 def written_mib(cluster):

@@ -26,6 +26,16 @@ def test_an_expression_gives_what_a_peer_gives(cluster, peers, tmp_path, file):
     assert not faults, f"{len(faults)} of {len(expressions)} expressions:\n" + "\n".join(faults)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-Q10-five-expressions.md")
+@pytest.mark.parametrize("function", ["sin", "exp"])
+def test_the_last_bit_is_the_one_that_both_peers_give(cluster, peers, tmp_path, function):
+    calls = [f"{function}(CAST(id + {start} AS FLOAT8) / 64)" for start in range(0, 100 * len(IDS), len(IDS))]
+    for call, ours in zip(calls, Baton(cluster, tmp_path).outcomes(calls), strict=True):
+        first, second = (peer.outcomes(call) for peer in peers.values())
+        if first == second:
+            assert ours == first, call
+
+
 def test_every_function_that_a_peer_has_too_is_compared(peers, tmp_path):
     names = sorted({name for peer in peers.values() for (name,) in peer.execute(peer.FUNCTIONS).fetchall()})
     calls = [f'"{name}"(id)' for name in names if name.isidentifier()]

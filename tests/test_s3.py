@@ -18,19 +18,7 @@ from faults.test_inputs import NO_COPIES, wait_for_change
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
 from harness.postgres import make_certificate
 from harness.queries import rows_of, write
-from harness.s3 import KEY, PAGES, S3, SECRET, TOKEN, Proxy
-
-
-@pytest.fixture(scope="module")
-def s3():
-    with S3() as s3:
-        yield s3
-
-
-@pytest.fixture
-def proxy(s3):
-    with Proxy(s3) as proxy:
-        yield proxy
+from harness.s3 import KEY, PAGES, SECRET, TOKEN, Proxy
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ from botocore.retries import standard
 
 from harness import Cluster, Processes, baton
 from harness.postgres import make_certificate
-from harness.s3 import S3, TOKEN, Proxy
+from harness.s3 import TOKEN, Proxy
 
 RETRIED_BY_BOTOCORE = {
     *standard.TransientRetryableChecker._TRANSIENT_ERROR_CODES,
@@ -28,12 +28,6 @@ LASTING = {
     (400, "KMS.DisabledException"): "KMS key",
     (501, "NotImplemented"): "AWS_ENDPOINT",
 }
-
-
-@pytest.fixture(scope="module")
-def s3():
-    with S3() as s3:
-        yield s3
 
 
 @pytest.fixture

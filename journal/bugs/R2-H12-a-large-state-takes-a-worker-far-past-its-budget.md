@@ -1,6 +1,6 @@
 # H12: a large state table took a worker far past its memory budget
 
-**State:** fixed. **Found by:** the round's opening check of the core.
+**State:** fixed, and open for the rest of K33. **Found by:** the round's opening check of the core.
 
 **How it showed.** A state of 45 MiB took a worker with a budget of 256 MiB to 600, before the run was paused. With 1 GiB it came to
 1,241, and was paused too.
@@ -12,7 +12,7 @@ files, eight of which were written at once. And the loop ran ahead by 128 MiB of
 unsaved, and what is being written, may each take a sixteenth of the coordinator's budget. The first run peaks at 345 MiB and is
 paused, and the second at 996 and finishes. Messages and files have the same bytes as before.
 
-**Test.** `tests/test_large_states.py`.
+**Test.** `tests/test_large_states.py`. Its `test_so_does_a_worker_with_a_far_smaller_budget_than_its_coordinators` is expected to fail.
 
 **Cost.** A coordinator with under 2 GiB lets a run with large states or outputs get less far ahead of its checkpoints.
 

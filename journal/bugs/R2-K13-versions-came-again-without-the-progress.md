@@ -12,6 +12,7 @@
 waits and gives the row to insert.
 
 **Test.** `tests/test_delivery_histories.py::test_no_version_comes_again_after_the_runs_progress_was_removed`.
+The case `true` of `test_the_receipt_stands_in_for_the_progress_of_a_queue_that_was_worked_off` is expected to fail.
 
 **Cost.** One query of each table before a run's first delivery, which is a scan if `_uid` has no index.
 

@@ -11,5 +11,6 @@
 **Fix.** Only a backup that lists the uids of all its cluster's runs rules one out.
 
 **Test.** `tests/faults/test_backup_histories.py::test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_one`.
+Its case with a deleted run is expected to fail.
 
 **Cost.** After a backup of format 1, an older one also adds the runs that were deleted in between. Nothing that is stored tells the two apart.

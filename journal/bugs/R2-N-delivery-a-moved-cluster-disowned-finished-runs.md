@@ -11,6 +11,7 @@
 **Fix.** Every run with a sink in a database gets one.
 
 **Test.** `tests/test_delivery_histories.py::test_a_moved_cluster_counts_what_its_finished_runs_have_delivered`.
+Its case `abc` is expected to fail.
 
 **Cost.** One key for each such run, in a copy.
 

@@ -12,5 +12,6 @@
 so a copy that lags still decides nothing. Of an Iceberg table they must see the very same list of that snapshot's manifests.
 
 **Test.** `tests/faults/test_table_copies.py::test_also_if_a_commit_falls_into_every_vote` and `test_so_is_such_an_iceberg_table_with_its_newest_columns`.
+Copies have no test, as chance decides whether a commit falls between the machines' listings.
 
 **Cost.** That submission took 8 s on four busy cores, and 0.8 s with a42355aa. Copies still need one of eight votes without a commit: that most of them have a version does not show that they have no newer one.

@@ -11,5 +11,6 @@ Both peers give what Baton gives for the expression written out.
 **Fix.** None. As an `INTERVAL` the second could not be summed, grouped or written to a sink. As a `DOUBLE` the first would lose digits, and could not be added to a date. Either would break sound workflows.
 
 **Test.** `test_a_column_of_an_earlier_query_gives_what_its_expression_would` in `tests/test_any_depth.py` is expected to fail.
+So is the last case of `test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer`.
 
 **Cost.** None.

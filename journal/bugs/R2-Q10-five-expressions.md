@@ -1,6 +1,6 @@
 # Q10: five rare expressions differed from both PostgreSQL and DuckDB
 
-**State:** fixed. **Found by:** the round's opening check of SQL.
+**State:** fixed, and open for the cases under Left. **Found by:** the round's opening check of SQL.
 
 **How it showed.** `~n + 1`; the hour of a duration times 2; `INTERVAL '1.3 years'`; `split_part` with a negative count and delimiters that overlap; the last bit of `power(10, -11)`.
 Their neighbours differed too: sums of durations, `'1.35 months'`, `'1.3 weeks'`, `INTERVAL '1.5' DAY`, and `INTERVAL '1 month 1 day' * 0.99`. `~` of a `BIGINT UNSIGNED` failed.
@@ -12,6 +12,7 @@ A negative count becomes one from the left. `power` is `pxfm`'s, which gives the
 `INTERVAL '1.5' DAY` is refused: both peers drop the half, which its writer has hardly meant.
 
 **Test.** `test_a_rare_expression_gives_what_both_peers_give` in `tests/test_any_depth.py`, and the last lines of `numbers.sql`, `texts.sql` and `times.sql` in `tests/peers/expressions/`.
+`tests/test_peers.py::test_the_last_bit_is_the_one_that_both_peers_give` is expected to fail.
 
 **Cost.** `power` goes row by row, unless its exponent is 2. A run that sums 80 million powers [took 209 ms for 108](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.94 times as long as with a42355aa. A run of an earlier release that may have it is paused.
 

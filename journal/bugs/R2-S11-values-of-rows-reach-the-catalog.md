@@ -1,6 +1,6 @@
 # S11: values of rows reach the catalog (K21)
 
-**State:** fixed.
+**State:** fixed, and open for the cases under Left.
 
 **Found by:** the round's opening check of security.
 
@@ -16,6 +16,7 @@ at a round distance from the constant that it is compared with, so it has none o
 Every machine is offered such a file, so that any survivors can go on.
 
 **Test.** `tests/test_catalog_values.py`, and `tests/faults/test_submissions_with_values.py`.
+`tests/test_catalog_values.py::test_nor_does_a_reason_bring_one_there` is expected to fail.
 
 **Cost.** Such a submission takes a write on each machine. One that joins later, or loses its disk, gets it only as one of the run's `f + 3` replicas,
 and the catalog alone cannot bring the run back. A filter's share

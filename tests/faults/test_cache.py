@@ -11,7 +11,7 @@ import pytest
 import oracle
 from harness import find, wait_for
 from harness.data import write_data
-from harness.s3 import S3, Proxy
+from harness.s3 import Proxy
 
 from .damage import damage
 from .fleet import Fleet, full, kill, start
@@ -89,12 +89,6 @@ def data(tmp_path_factory):
     folder = tmp_path_factory.mktemp("data")
     write_data(folder, TABLES, files=FILES)
     return folder
-
-
-@pytest.fixture(scope="module")
-def s3():
-    with S3() as s3:
-        yield s3
 
 
 class Runs:

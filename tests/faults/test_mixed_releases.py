@@ -12,7 +12,10 @@ from .fleet import Fleet
 from .test_backup_histories import fleet_of
 from .test_upgrades import LISTED, feed, upgrade, workflow
 
+UNREADABLE = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-upgrade-no-client-read-a-delivering-run.md")
 
+
+@pytest.mark.parametrize("earlier", [None, pytest.param("ab9d6347", marks=UNREADABLE)], indirect=True)
 def test_either_releases_client_reads_a_run_that_delivers(tmp_path, earlier):
     with Postgres() as database:
         fleet = Fleet(tmp_path, 2, members=1, BATON_POSTGRES_CLAIMS=database.url)

@@ -131,18 +131,22 @@ def test_a_run_for_which_workers_are_killed_for_memory_is_paused_after_two(tmp_p
         fleet.resume_harmless(bad)
 
 
+def crash_in_planning(fleet, bad):
+    # New processes have not planned it yet.
+    fleet.command("pause", bad.id)
+    kill(fleet.workers)
+    fleet.restart()
+    fleet.wait_for_workers()
+    fleet.arm("abort")
+    # Every worker may die before one has answered. The quarantine shows that the order took effect.
+    fleet.command("resume", bad.id, check=False)
+    fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
+
+
 def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs_one_worker_a_resume(tmp_path, cache):
     with WiredFleet(tmp_path, cache, "compute", "deadly-") as fleet:
         bad, innocent = fleet.fed_run("bad", DEADLY), fleet.fed_run("innocent", PLAIN)
-        # New processes have not planned it yet.
-        fleet.command("pause", bad.id)
-        kill(fleet.workers)
-        fleet.restart()
-        fleet.wait_for_workers()
-        fleet.arm("abort")
-        # Every worker may die before one has answered. The quarantine shows that the order took effect.
-        fleet.command("resume", bad.id, check=False)
-        fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
+        crash_in_planning(fleet, bad)
         wait_for("every worker to be back", lambda: fleet.restart() or len(fleet.ask_each("status", bad.id)) == 5)
         innocent.finish()
         deaths = len(fleet.count_deaths())
@@ -158,14 +162,7 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-K32-a-wide-run-crashes-many-workers-at-once.md")
 def test_the_first_attempt_of_such_a_run_costs_two_workers_at_most(tmp_path, cache):
     with WiredFleet(tmp_path, cache, "compute", "deadly-") as fleet:
-        bad = fleet.fed_run("bad", DEADLY)
-        fleet.command("pause", bad.id)
-        kill(fleet.workers)
-        fleet.restart()
-        fleet.wait_for_workers()
-        fleet.arm("abort")
-        fleet.command("resume", bad.id, check=False)
-        fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
+        crash_in_planning(fleet, fleet.fed_run("bad", DEADLY))
         assert len(fleet.count_deaths()) <= 2
 
 

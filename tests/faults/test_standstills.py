@@ -18,7 +18,6 @@ import pytest
 import oracle
 from harness import wait_for
 from harness.experiments import answers, given
-from harness.s3 import S3, Proxy
 
 from .fleet import Fleet, kill, start
 
@@ -42,18 +41,6 @@ loop: {iterations: 100000000}
 state: {counter: {start: SELECT 0 AS n, next: SELECT n + 1 FROM counter}}
 """
 FILES, ROWS = 6, 3000
-
-
-@pytest.fixture(scope="module")
-def s3():
-    with S3() as s3:
-        yield s3
-
-
-@pytest.fixture
-def proxy(s3):
-    with Proxy(s3) as proxy:
-        yield proxy
 
 
 def parquet(cents):

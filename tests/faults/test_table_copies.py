@@ -1,5 +1,6 @@
 """Each machine has a copy of its own of a Delta or Iceberg table, and a minority of them decides nothing."""
 
+import contextlib
 import itertools
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -167,53 +168,57 @@ def test_a_bit_that_flips_in_mid_run_changes_neither_that_run_nor_one_after_the_
         assert total_of(fleet, fleet.submit(workflow(tmp_path, "sum(cents)"), ROOT)) == CENTS.sum()
 
 
-def test_a_shared_table_is_submitted_while_commits_keep_coming(tmp_path):
-    folder, is_over = tmp_path / "run/data/t", Event()
+@contextlib.contextmanager
+def repeating(action, seconds):
+    is_over = Event()
 
-    def keep_appending():
-        while not is_over.wait(0.05):
-            write_deltalake(folder, pa.table({"id": [1]}), mode="append")
+    def repeat():
+        while not is_over.wait(seconds):
+            action()
 
-    write_deltalake(folder, pa.table({"id": [1]}))
-    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
-        writer = pool.submit(keep_appending)
+    with ThreadPoolExecutor() as pool:
+        repeater = pool.submit(repeat)
         try:
-            for _ in range(10):
-                before = DeltaTable(folder).version()
-                total = total_of(fleet, fleet.submit(workflow(tmp_path, "sum(id)"), ROOT))
-                assert before < total <= DeltaTable(folder).version() + 1
+            yield
         finally:
             is_over.set()
-        writer.result()
+        repeater.result()
+
+
+def test_a_shared_table_is_submitted_while_commits_keep_coming(tmp_path):
+    def append():
+        write_deltalake(folder, pa.table({"id": [1]}), mode="append")
+
+    write_deltalake(folder := tmp_path / "run/data/t", pa.table({"id": [1]}))
+    with mounted_fleet(tmp_path, 5) as fleet, repeating(append, 0.05):
+        for _ in range(10):
+            before = DeltaTable(folder).version()
+            total = total_of(fleet, fleet.submit(workflow(tmp_path, "sum(id)"), ROOT))
+            assert before < total <= DeltaTable(folder).version() + 1
 
 
 def test_also_if_a_commit_falls_into_every_vote(tmp_path):
-    folder, is_over, versions = tmp_path / "run/data/t", Event(), itertools.count(1)
+    folder, versions = tmp_path / "run/data/t", itertools.count(1)
 
-    def keep_committing():
-        while not is_over.wait(0.002):
-            (draft := folder / "_delta_log/.tmp").write_text('{"commitInfo": {}}')
-            draft.rename(draft.with_name(f"{next(versions):020}.json"))
+    def commit():
+        (draft := folder / "_delta_log/.tmp").write_text('{"commitInfo": {}}')
+        draft.rename(draft.with_name(f"{next(versions):020}.json"))
 
     write_deltalake(folder, pa.table({"id": [7]}))
-    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
-        for version in itertools.islice(versions, 1000):
-            (folder / f"_delta_log/{version:020}.json").write_text('{"commitInfo": {}}')
+    with mounted_fleet(tmp_path, 5) as fleet:
+        for _ in range(1000):
+            commit()
         DeltaTable(folder).create_checkpoint()
-        writer = pool.submit(keep_committing)
-        try:
+        with repeating(commit, 0.002):
             run = fleet.submit(workflow(tmp_path, "sum(id)"), ROOT)
-        finally:
-            is_over.set()
-        writer.result()
         assert total_of(fleet, run) == 7
 
 
 def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
-    table, is_over, versions = Table("iceberg", tmp_path), Event(), itertools.count(1)
+    table, versions = Table("iceberg", tmp_path), itertools.count(1)
     table.append(0)
     table.iceberg.update_schema().rename_column("cents", "paid").commit()
-    with mounted_fleet(tmp_path, 5) as fleet, ThreadPoolExecutor() as pool:
+    with mounted_fleet(tmp_path, 5) as fleet:
         log = shutil.copytree(table.folder, tmp_path / "run/data/t") / "metadata"
         newest = (log / table.iceberg.metadata_location.rpartition("/")[2]).read_bytes()
         (log / "version-hint.text").write_text("1")
@@ -222,18 +227,10 @@ def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
             (draft := log / ".tmp").write_bytes(newest)
             draft.rename(log / f"v{next(versions)}.metadata.json")
 
-        def keep_committing():
-            while not is_over.wait(0.002):
-                commit()
-
         for _ in range(1000):
             commit()
-        writer = pool.submit(keep_committing)
-        try:
+        with repeating(commit, 0.002):
             run = fleet.submit(workflow(tmp_path, "sum(paid)"), ROOT)
-        finally:
-            is_over.set()
-        writer.result()
         assert total_of(fleet, run) == CENTS[:ROWS].sum()
 
 

@@ -201,11 +201,15 @@ def test_credentials_may_be_for_one_prefix_of_the_data_root(seaweed, readers, tm
         assert "is a Delta table" in check(lake, "ours/d/year=2026/", **environment).output
 
 
-def test_a_list_of_manifests_that_ends_after_its_header_is_no_empty_table(folder_lake, tmp_path):
-    table = create(folder_lake, pa.table({"id": [1]}))
+def cut_the_list_after_its_header(tmp_path):
     (file,) = tmp_path.glob("data/t/metadata/snap-*")
     header, marker, _ = file.read_bytes().partition(file.read_bytes()[-16:])
     file.write_bytes(header + marker)
+
+
+def test_a_list_of_manifests_that_ends_after_its_header_is_no_empty_table(folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    cut_the_list_after_its_header(tmp_path)
     assert "cut short" in folder_lake.refusal(newest(table))
 
 
@@ -215,6 +219,16 @@ def test_nor_is_one_that_ends_between_two_blocks_a_smaller_table(folder_lake, tm
     table.append(pa.table({"id": [2]}))
     (file,) = tmp_path.glob(f"data/t/metadata/snap-{table.current_snapshot().snapshot_id}-*")
     file.write_bytes(shorter.read_bytes())  # Like such a list, it is a sound file that lacks a manifest.
+    assert "cut short" in folder_lake.refusal(newest(table))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-list-cut-short-was-an-empty-table.md")
+def test_a_cut_list_is_refused_though_its_snapshot_has_no_totals(folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    metadata = json.loads((file := tmp_path / "data" / newest(table)).read_text())
+    metadata["snapshots"][0]["summary"] = {"operation": "append"}
+    file.write_text(json.dumps(metadata))
+    cut_the_list_after_its_header(tmp_path)
     assert "cut short" in folder_lake.refusal(newest(table))
 
 
@@ -242,6 +256,18 @@ def test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_
 
         assert "is a Delta table" in outcome("d", "prefix=").output
         assert outcome("plain", "prefix=").returncode == outcome("plain", "").returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A21-a-failed-listing-meant-no-table.md")
+def test_a_log_that_may_be_neither_listed_nor_read_makes_no_plain_files_of_its_table(seaweed, readers, tmp_path):
+    lake = Lake(readers, tmp_path, seaweed)
+    write_deltalake(tmp_path / "d", pa.table({"id": [1, 2], "year": [2026] * 2}), partition_by=["year"])
+    DeltaTable(tmp_path / "d").delete("id = 1")
+    lake.put(tmp_path / "d", "d")
+    with Proxy(seaweed) as proxy:
+        proxy.fault = lambda _, path: None if "year" in path else (403, "AccessDenied")
+        environment = seaweed.environment | {"AWS_ENDPOINT": proxy.environment["AWS_ENDPOINT"]}
+        assert check(lake, "./", f"{lake.root}/d/year=2026", **environment).returncode
 
 
 def test_the_newest_commit_is_read_whatever_the_hint_says(lake, iceberg, tmp_path):

@@ -39,6 +39,14 @@ def test_the_padding_of_a_char_counts_as_in_postgresql(connected, database):
     assert rows(connected.cluster, *flow) == [(5,)] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-a-blank-char-equalled-nothing.md")
+def test_a_pattern_sees_the_padding_of_a_char(connected, database):
+    database.query("CREATE TABLE padded AS SELECT 'P1'::char(4) AS policy")
+    query = "SELECT count(*) AS n FROM t WHERE policy LIKE 'P1__'"
+    ((wanted,),) = database.query(f"WITH t AS (TABLE padded) {query}")
+    assert values(connected, "padded", query) == [wanted]
+
+
 @pytest.mark.parametrize("output", ["sinks/out", "state/kept"])
 def test_what_one_run_may_not_order_the_next_may_not_either(connected, database, tmp_path, output):
     def passed_on(source):
