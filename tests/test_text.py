@@ -229,8 +229,8 @@ def test_the_catalog_has_only_the_rounded_end_of_a_range_that_a_condition_is_nea
         numbers = [value, *((value // step + steps) * step for steps in range(-8, 9))]
         return [number for number in numbers if number.bit_count() > 1 and packed(number) in disk]
 
-    assert stored_near(least) == [least // step * step]
-    for value in (greatest, 2 * least, 2 * greatest, 4 * least, 4 * greatest):
+    assert packed(600_000_000_000 - 3 * 2**34) in disk
+    for value in (least, greatest, 2 * least, 2 * greatest, 4 * least, 4 * greatest):
         assert not stored_near(value)
 
 
