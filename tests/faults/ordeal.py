@@ -107,7 +107,9 @@ class Ordeal:
         def start(script, binary, *options):
             common = ["--nodes", fleet.addresses, "--data", root, "--history", self.history, "--baton", binary]
             command = [*fleet.network.enter(), sys.executable, HERE / script, *common, *options]
-            variables = fleet.processes.env | fleet.credentials() | {"PYTHONPATH": str(HERE.parent)}
+            variables = (
+                fleet.processes.env | fleet.credentials() | {"PYTHONPATH": str(HERE.parent), "BATON": str(BATON)}
+            )
             return subprocess.Popen(list(map(str, command)), env=variables)
 
         load = ["--probe", "--analysts", self.scene.analysts, "--seed", self.seed, *self.scene.workflows]

@@ -8,6 +8,7 @@ the history, which backups.py judges.
 """
 
 import json
+import os
 import subprocess
 
 from insisting import Recorder, main
@@ -26,6 +27,8 @@ class Backups(Recorder):
         place, made = self.scratch / "backups", []
         while not self.stop.wait(EVERY_S):
             made.append(json.loads(self.insist("backup", None, "--to", place, "--json"))["backup"])
+        # The client may be of the release before, which cannot read the runs that were submitted after the upgrade.
+        self.options.baton = os.environ.get("BATON", self.options.baton)
         for backup in made[:: -(len(made) // RESTORES + 1)]:
             self.nodes = [str(folder := self.scratch / f"restored-{backup}")]
             try:
