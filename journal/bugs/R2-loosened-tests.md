@@ -1,6 +1,6 @@
 # R2: Tests that were made looser, or had failed by chance
 
-**State:** reviewed. One race and one scene are left, in the last table.
+**State:** reviewed. One race is left, in the last table.
 
 **Found by** the round's opening check of the tests. Each change was then read by someone who had no part in it.
 
@@ -38,7 +38,7 @@ The test of the fourth silent cut would pass if a slow host used up 8 of the 30 
 
 ## Failed by chance
 
-All but the scene passed on three shared cores of a host with three times as many runnable threads as cores. So few runs prove no rare failure gone.
+All passed on three shared cores of a host with three times as many runnable threads as cores. So few runs prove no rare failure gone.
 
 | test | cause |
 | --- | --- |
@@ -46,4 +46,4 @@ All but the scene passed on three shared cores of a host with three times as man
 | `test_a_run_waits_for_replicas_that_boot_late` | Gone. The test chooses the holders, and its twin stalls every disk on purpose. |
 | `rules_that_fill_a_worker`, `proof_of_a_guarded_function` | No race was found. Each whole test took under 12 s, and the minute is the promise, so it stays. [Prepared predicates](../prepared-predicates.md) removed what made the first slow. |
 | `test_c_a_kill_with_200_markers_in_flight_saves_each_version_once` | **Narrowed, and not gone.** Its files are in memory, but it must still kill within the 1.5 s in which a frozen worker is given up. It read all traces whole, at least twice. It now reads only what follows the freeze. Side by side, the median of eight fell from 0.40 to 0.24 s; the longest were 0.87 and 1.16 s. Trying again was rejected, as it would hide [a bug that this test found](N-inputs-a-frozen-worker-delays-a-batch.md). |
-| the scene `drains` | **Not played.** Its limits are times, and no calm host was at hand. |
+| the scene `drains` | It passes on 6214a3b9, with seed 1 and a42355aa as the earlier release, and with its limits unchanged. A first play did not end, for a fault of the scene: it restored the upgraded cluster's backups with a42355aa, which cannot show this release's runs. This release restores them, and the earlier one's client still makes them. |
