@@ -136,6 +136,16 @@ def test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer(rows, it
     assert rows(f"SELECT {item} / 2 AS v FROM t WHERE id = 0 {grouping}") == {"v": [3.5]}
 
 
+def test_it_stays_an_integer_beside_a_quotient_of_other_values(rows):
+    query = "SELECT concat(floor(i), '/', count(*) / 1) AS v FROM t WHERE id = 0 GROUP BY floor(i)"
+    assert rows(query) == {"v": ["7/1"]}
+
+
+@pytest.mark.parametrize("test", ["= -0.10", "BETWEEN -0.10 AND 0.10", "IN (-0.50, -0.1)"])
+def test_a_negative_constant_with_a_last_zero_matches_a_float(rows, test):
+    assert rows(f"SELECT CAST(id - 0.1 AS FLOAT) {test} AS v FROM t WHERE id = 0") == {"v": [True]}
+
+
 EVENING = "(TIMESTAMP '2024-11-03 23:30' + id * INTERVAL '1 hour') AT TIME ZONE 'America/New_York'"
 
 

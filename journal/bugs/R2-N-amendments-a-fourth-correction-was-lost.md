@@ -1,6 +1,6 @@
 # N: A fourth correction in the last iteration was void
 
-**State:** fixed.
+**State:** fixed, but H11 is open again for the last version (`test_the_last_iteration_does_not_begin_again_without_end`, a strict xfail).
 
 **Found by:** the review of the fix for H11.
 

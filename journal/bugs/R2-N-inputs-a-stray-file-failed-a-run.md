@@ -1,6 +1,6 @@
 # N: A stray file in a bare mount point failed a run
 
-**State:** fixed.
+**State:** fixed, but H8 is open again for files in the data root itself (`test_a_data_root_that_is_written_anew_fails_the_run`, a strict xfail).
 
 **Found by:** the review of the fix for H8.
 

@@ -260,6 +260,14 @@ def test_every_correction_in_the_last_iteration_takes_effect(s3, proxy, readers)
     assert column(readers, run, "seen", "r") == [0, 105]
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-amendments-a-fourth-correction-was-lost.md")
+def test_the_last_iteration_does_not_begin_again_without_end(s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, 2) as (run, amend):
+        for rate in range(101, 111):
+            amend("a", rate)
+        assert [it["version"] for it in answers(readers, "show", run)[0]["amendments"]] != [2] * 10
+
+
 def test_show_finds_a_replacement_behind_an_amendment_of_another_table(s3, proxy, readers):
     with held_in_its_second_iteration(readers, s3, proxy, 3) as (run, amend):
         for rate, table in enumerate("aaaaba", 101):
@@ -296,11 +304,26 @@ def test_a_folder_that_is_written_anew_under_other_names_fails_the_run(name, tmp
         run = submit(fleet, SUMS % 100_000_000, tmp_path / "data")
         fleet.wait_for_version(run, 1)
         write("tuesday")
-        restart_cold(fleet)
-        status = fleet.wait_for_status(
-            run, "a verdict", lambda it: it["phase"] == "failed" or "no worker sees" in (it["reason"] or "")
-        )
-        assert status["phase"] == "failed" and "is no longer in" in status["reason"], status
+        assert_fails_for_a_removal(fleet, run)
+
+
+def assert_fails_for_a_removal(fleet, run):
+    restart_cold(fleet)
+    status = fleet.wait_for_status(
+        run, "a verdict", lambda it: it["phase"] == "failed" or "no worker sees" in (it["reason"] or "")
+    )
+    assert status["phase"] == "failed" and "is no longer in" in status["reason"], status
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-inputs-a-stray-file-failed-a-run.md")
+def test_a_data_root_that_is_written_anew_fails_the_run(tmp_path):
+    (file := tmp_path / "data/monday.parquet").parent.mkdir()
+    file.write_bytes(parquet([1]))
+    with Fleet(tmp_path, 3, members=1, threads=1) as fleet:
+        run = submit(fleet, SUMS.replace("claims/", "'*.parquet'") % 100_000_000, file.parent)
+        fleet.wait_for_version(run, 1)
+        file.rename(file.with_stem("tuesday"))
+        assert_fails_for_a_removal(fleet, run)
 
 
 def test_a_coordinator_that_is_held_up_again_and_again_gives_up_a_frozen_worker(tmp_path):

@@ -56,13 +56,14 @@ impl RunRecord {
     }
 
     /// The version for a new amendment of `table`, after `all` that the run has. If the next iteration `is_under_way`, and
-    /// has too often been begun again, it is the first version which that does not read, if the run has that one. It is
+    /// has too often been begun again, it is the first version which that does not read, unless only that is beyond the run's end. It is
     /// never before the table's last.
     pub fn version_to_amend(&self, all: &[Amendment], table: usize, in_flight: u64, is_under_way: bool) -> Version {
         let first = self.amendable_version(in_flight);
         let unread = all.iter().filter(|it| it.table == table && it.version >= first).map(|it| it.version);
         let next = self.reached_version() + 1 + in_flight;
-        let is_spared = is_under_way && unread.clone().count() >= MOST_RESTARTS && next <= self.last_version();
+        let would_be_lost = (first..next).contains(&self.last_version());
+        let is_spared = is_under_way && unread.clone().count() >= MOST_RESTARTS && !would_be_lost;
         unread.fold(if is_spared { next } else { first }, Version::max)
     }
 }

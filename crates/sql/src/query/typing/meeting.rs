@@ -62,7 +62,10 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
 
 /// The `FLOAT` that was written as 0.1 is not the `DOUBLE` 0.1.
 pub fn narrow_constants(values: &mut [&mut Operand]) {
-    let constant = |it: &Operand| it.expr.as_literal().cloned().or_else(|| Some(unpadded(&it.expr)?.into()));
+    let constant = |it: &Operand| match &it.expr {
+        datafusion_expr::Expr::Negative(value) => Some((-unpadded(value)?).into()),
+        value => value.as_literal().cloned().or_else(|| Some(unpadded(value)?.into())),
+    };
     let is_float_or_constant = |it: &&mut Operand| it.data_type == DataType::Float32 || constant(it).is_some();
     if has(values, |it| it.data_type == DataType::Float32) && values.iter().all(is_float_or_constant) {
         for value in values.iter_mut() {

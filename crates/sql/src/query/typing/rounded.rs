@@ -4,10 +4,11 @@ use datafusion_common::{
     Column, Result,
     tree_node::{Transformed, TreeNode},
 };
-use datafusion_expr::{Expr, LogicalPlan, Operator, utils::grouping_set_to_exprlist};
+use datafusion_expr::{Expr, LogicalPlan, Operator, ScalarUDF, utils::grouping_set_to_exprlist};
 use datafusion_functions::math::floor;
 
 use super::{expression::typed, operand::Origin};
+use crate::query::rounding::Rounding;
 
 /// These give the type of their first argument.
 const CALLS: [&str; 8] = ["sum", "min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
@@ -21,7 +22,7 @@ pub fn show_roundings(expr: Expr, input: &LogicalPlan) -> Result<Expr> {
 fn round_again(expr: Expr, input: &LogicalPlan) -> Result<Expr> {
     let round = |part: Expr| match &part {
         Expr::Column(column) if origin(column, input) == Some(Origin::Rounding) => {
-            Ok(Transformed::yes(floor().call(vec![part])))
+            Ok(Transformed::yes(ScalarUDF::from(Rounding::new(floor())).call(vec![part])))
         }
         _ => Ok(Transformed::no(part)),
     };
