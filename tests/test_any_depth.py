@@ -123,13 +123,7 @@ def test_a_column_of_an_earlier_query_gives_what_its_expression_would(rows, inne
         ("floor(i)", "GROUP BY floor(i)"),
         ("max(floor(i))", ""),
         ("first_value(floor(i)) OVER ()", ""),
-        pytest.param(
-            "first_value(floor(i)) OVER ()",
-            "GROUP BY floor(i)",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md"
-            ),
-        ),
+        ("first_value(floor(i)) OVER ()", "GROUP BY floor(i)"),
     ],
 )
 def test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer(rows, item, grouping):

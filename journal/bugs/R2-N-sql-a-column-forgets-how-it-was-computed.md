@@ -3,7 +3,7 @@
 **State:** open. **Found by:** the fixes for [Q10](R2-Q10-five-expressions.md) and [rounded integers](R2-N-sql-a-rounded-integer-was-divided-as-one.md).
 
 **How it showed.** If an earlier query selects `floor(n) AS v`, then `v / 2` truncates. If it selects twice a duration of 20 hours, that has the hour 16, and not 40.
-The review of the second fix found the same for a scalar subquery. It also holds for a window over groups, which was not traced.
+The review of the second fix found the same for a scalar subquery.
 Both peers give what Baton gives for the expression written out.
 
 **Cause.** There the two have other types than a plain integer or difference. Here they are a `BIGINT` and a duration.

@@ -80,12 +80,14 @@ def assert_tokens_hold(host):
             assert not refusal or (done.returncode == 1 and refusal in done.stderr), done.output
 
 
-def assert_no_date_outlasts_a_revocation(host):
+def assert_no_date_outlasts_a_revocation(host, founded_with):
     token = token_of_no_cluster(host.own / "cluster/security", "early", ahead_s=3)
     host.command("revoke", "early")
     time.sleep(3)
     access = {"BATON_TOKEN": token}
-    assert "revoked" in host.baton("status", "--cluster", host.cluster, check=False, **access).stderr
+    # A cluster that was founded with format 11 or later never takes such a token.
+    refusal = "revoked" if founded_with < 11 else "made for no cluster"
+    assert refusal in host.baton("status", "--cluster", host.cluster, check=False, **access).stderr
 
 
 def assert_shown(host):
@@ -131,6 +133,7 @@ def assert_all_is_kept(host):
 
 
 def test_an_upgrade_keeps_everything(host):
+    (stamp,) = find(host.own / "cluster", "worker-0/.format=*")
     host.up()
     assert_tokens_hold(host)
     assert_as_frozen(host)
@@ -144,7 +147,7 @@ def test_an_upgrade_keeps_everything(host):
     assert_tokens_hold(host)
     assert_all_is_kept(host)
     if host.facts["tokens"]:
-        assert_no_date_outlasts_a_revocation(host)
+        assert_no_date_outlasts_a_revocation(host, int(stamp.name.split("=")[1]))
 
 
 def test_a_run_whose_end_has_no_date_is_not_deleted_for_its_age(host):
