@@ -1,6 +1,6 @@
 # A `char(n)` equalled no padded text
 
-**State:** fixed, and open for patterns.
+**State:** fixed for constants, open for columns and patterns.
 
 **Found by.** The second independent check of inputs and clients.
 
@@ -8,11 +8,12 @@
 
 **Cause.** The column is read without its padding, but what it was compared with kept its own.
 
-**Fix.** The column's type is followed through the workflow as a doubt is. Both sides of a comparison with it lose their trailing spaces, as a constant or a `varchar` does in PostgreSQL. To fail at a padded text, as at another spelling of a `uuid`, would have stopped sound joins.
+**Fix.** The column's type is followed through the workflow as a doubt is. A constant that is compared with it loses its trailing spaces, as in PostgreSQL.
 
-**Test.** `tests/lake/test_passed_types.py::test_the_padding_of_a_char_counts_as_in_postgresql`.
-`test_a_pattern_sees_the_padding_of_a_char` is expected to fail.
+**Attempts that failed.** Trimming both sides of every comparison [doubled rows](R2-N-postgres-a-char-join-doubled-rows.md).
 
-**Cost.** Each such comparison trims its sides. PostgreSQL keeps the trailing spaces of a `text`, which Baton does not tell from a `varchar`; `column || ''` compares so.
+**Test.** `tests/lake/test_passed_types.py::test_the_padding_of_a_char_counts_as_in_postgresql`. `test_a_char_equals_a_padded_value_that_is_no_constant` and `test_a_pattern_sees_the_padding_of_a_char` are expected to fail.
 
-**Left.** Patterns see the value without its padding. The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.
+**Cost.** None.
+
+**Left.** A padded `varchar` or a file's column keeps its spaces, so the join with the export needs `rtrim`. A column is plain text once it also has other texts or a padded constant, or goes round the loop as state. Patterns see the value without its padding. The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.

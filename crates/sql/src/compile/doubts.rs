@@ -94,6 +94,10 @@ impl Compiler<'_> {
         }
     }
 
+    pub(super) fn has_chars(&self) -> bool {
+        self.doubts().any(|doubt| doubt.suspicion == Suspicion::Padded)
+    }
+
     fn doubts(&self) -> impl Iterator<Item = &Doubt> {
         self.facts.iter().flatten().flat_map(|input| &input.doubts)
     }

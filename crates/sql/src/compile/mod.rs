@@ -286,8 +286,8 @@ impl<'a> Compiler<'a> {
         }
         self.begin(sql, origin.into());
         let lowered = binder.query(query).and_then(|(plan, names)| {
-            let (rel, values) =
-                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
+            let (rel, values) = lower::query(&plan, &|name| nodes.get(name).copied(), self.has_chars())
+                .map_err(|sql_error| vec![sql_error])?;
             Ok(Lowered { rel, values, names })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()

@@ -3,6 +3,8 @@
 //! A doubt follows its column through the graph for as long as the values stay what they were. It ends where a query
 //! converts them or takes them apart, so a workflow that does that, or only passes the column on, is not stopped.
 
+mod padding;
+
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
@@ -14,6 +16,8 @@ use baton_types::{Comparison, Doubt, Suspicion};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
+use self::padding::{as_text, unpad};
+pub use self::padding::{is_char, is_padded};
 use crate::{kernels::spelt_like, sql_error::SqlError};
 
 /// These give their first argument, or a tidier form of it, or one of their others.
@@ -132,7 +136,6 @@ impl Tracker {
                 for (left_key, right_key) in &mut join.keys {
                     let one = self.compared(left_key, &known[*left], Comparison::Equality);
                     let other = self.compared(right_key, &known[*right], Comparison::Equality);
-                    self.unpad([&one, &other], [left_key, right_key]);
                     self.paired((left_key, one), (right_key, other));
                 }
                 join.condition.iter_mut().for_each(|condition| _ = self.expr(condition, &columns));
@@ -175,7 +178,7 @@ impl Tracker {
         if call.function.name() != "count" {
             self.note(&doubt, Comparison::Order);
         }
-        None
+        if is_char(&doubt) && matches!(call.function.name(), "min" | "max") { doubt } else { None }
     }
 
     fn compared(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Comparison) -> Option<Arc<Doubt>> {
@@ -219,17 +222,6 @@ impl Tracker {
         self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
     }
 
-    /// The sides of a comparison with a `char(n)` lose their trailing spaces, which do not count in PostgreSQL either.
-    fn unpad<const N: usize>(&self, doubts: [&Option<Arc<Doubt>>; N], sides: [&mut Expr; N]) -> bool {
-        let is_padded = doubts.into_iter().flatten().any(|it| it.suspicion == Suspicion::Padded)
-            && sides.iter().all(|side| side.data_type == DataType::Utf8)
-            && !self.is_spreading;
-        for side in sides.into_iter().filter(|_| is_padded) {
-            side.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![side.clone()]);
-        }
-        is_padded
-    }
-
     fn check_spelling(&mut self, doubt: &Option<Arc<Doubt>>, constants: &[ScalarValue]) {
         let is_missed =
             |doubt: &Arc<Doubt>| constants.iter().filter_map(|it| it.try_as_str()?).any(|it| doubt.is_misspelt(it));
@@ -237,17 +229,17 @@ impl Tracker {
     }
 
     /// One side of an equality with constants that [have one spelling](has_one_spelling) in a file.
-    fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) -> Option<Arc<Doubt>> {
+    fn matched(&mut self, expr: &mut Expr, columns: &Doubts, constants: &[ScalarValue]) {
         if matches!(expr.kind, ExprKind::Cast(_)) && !is_text_cast(expr) {
-            return self.operand(expr, columns, None);
+            self.operand(expr, columns, None);
+            return;
         }
         let doubt = self.expr(expr, columns);
         self.check_spelling(&doubt, constants);
         if is_certain(&doubt) {
             self.note(&doubt, Comparison::Equality);
         }
-        self.examine(doubt.clone());
-        doubt
+        self.examine(doubt);
     }
 
     fn examine(&mut self, doubt: Option<Arc<Doubt>>) {
@@ -256,18 +248,22 @@ impl Tracker {
     }
 
     fn exprs<'a>(&mut self, exprs: impl IntoIterator<Item = &'a mut Expr>, columns: &Doubts) -> Option<Arc<Doubt>> {
-        exprs.into_iter().map(|expr| self.expr(expr, columns)).max_by_key(gravity)?
+        let others = exprs.into_iter().filter(|it| !matches!(constant(it), [value] if !is_padded(value)));
+        others.map(|expr| self.expr(expr, columns)).reduce(merged)?
     }
 
     /// The doubt about the expression's values.
     fn expr(&mut self, expr: &mut Expr, columns: &Doubts) -> Option<Arc<Doubt>> {
+        if !self.is_spreading {
+            unpad(expr, columns);
+        }
         let is_text_cast = is_text_cast(expr);
         match &mut expr.kind {
             ExprKind::Column(column) => return columns[*column].clone(),
             // PostgreSQL's cast gives these the texts that they have here. It gives an `inet` a mask.
             ExprKind::Cast(value) if is_text_cast => {
                 let doubt = self.expr(value, columns);
-                return doubt
+                return as_text(doubt)
                     .filter(|it| !matches!(it.suspicion, Suspicion::Uuids | Suspicion::Networks | Suspicion::Macs));
             }
             ExprKind::Binary(Operator::StringConcat, left, right) => {
@@ -276,13 +272,17 @@ impl Tracker {
             }
             ExprKind::Binary(operator, left, right) => {
                 use Operator::*;
-                let is_safe = |it: &Expr| matches!(&it.kind, ExprKind::Literal(value) if has_one_spelling(value));
+                let is_safe = |it: &Expr| match &it.kind {
+                    ExprKind::Cast(text) if it.data_type == text.data_type => {
+                        constant(text).iter().any(has_one_spelling)
+                    }
+                    _ => constant(it).iter().any(has_one_spelling),
+                };
                 let comparison = match operator {
                     Lt | LtEq | Gt | GtEq => Some(Comparison::Order),
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom if is_safe(left) || is_safe(right) => {
-                        let one = self.matched(left, columns, constant(right));
-                        let other = self.matched(right, columns, constant(left));
-                        self.unpad([&one, &other], [left, right]);
+                        self.matched(left, columns, constant(right));
+                        self.matched(right, columns, constant(left));
                         return None;
                     }
                     Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Comparison::Equality),
@@ -291,21 +291,12 @@ impl Tracker {
                 let (one, other) = (self.operand(left, columns, comparison), self.operand(right, columns, comparison));
                 self.check_spelling(&one, constant(right));
                 self.check_spelling(&other, constant(left));
-                if comparison.is_some() {
-                    self.unpad([&one, &other], [left, right]);
-                }
                 self.paired((left, one), (right, other));
             }
+            ExprKind::InList(value, list) if list.iter().all(has_one_spelling) => self.matched(value, columns, list),
             ExprKind::InList(value, list) => {
-                let doubt = match list.iter().all(has_one_spelling) {
-                    true => self.matched(value, columns, list),
-                    false => self.operand(value, columns, Some(Comparison::Equality)),
-                };
+                let doubt = self.operand(value, columns, Some(Comparison::Equality));
                 self.check_spelling(&doubt, list);
-                if self.unpad([&doubt], [value]) {
-                    let trimmed = |it: &ScalarValue| Some(it.try_as_str()??.trim_end_matches(' ').to_owned());
-                    *list = list.iter().map(|it| ScalarValue::Utf8(trimmed(it))).collect();
-                }
             }
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
@@ -316,21 +307,20 @@ impl Tracker {
                 if let ("nullif" | "array_has" | "array_position", [left, right, ..]) =
                     (function.name(), &mut arguments[..])
                 {
-                    self.unpad([&doubts[0], &doubts[1]], [left, right]);
                     self.paired((left, doubts[0].clone()), (right, doubts[1].clone()));
                 }
-                let doubt = doubts.into_iter().max_by_key(gravity)?;
+                let doubt = match (function.name(), &arguments[..]) {
+                    ("nullif", [_, other]) if !constant(other).is_empty() => doubts[0].clone(),
+                    _ => doubts.into_iter().map(as_text).max_by_key(gravity)?,
+                };
                 self.examine(doubt.clone());
                 if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max")
                     || function.name().starts_with("packed[")
                 {
                     self.note(&doubt, Comparison::Order);
                 }
-                // What a function of texts makes of an address, a `uuid` or a `char(n)` is a text in the database too.
-                let is_text = |it: &Doubt| {
-                    (it.has_spellings() || (it.suspicion, it.refused) == (Suspicion::Padded, None))
-                        && !matches!(function.name(), "nullif" | "make_array")
-                };
+                // What a function of texts makes of an address or a `uuid` is a text in the database too.
+                let is_text = |it: &Doubt| it.has_spellings() && !matches!(function.name(), "nullif" | "make_array");
                 return doubt.filter(|it| KEEPING_FUNCTIONS.contains(&function.name()) && !is_text(it));
             }
             ExprKind::Rules(call) => {
@@ -383,8 +373,14 @@ fn gravity(doubt: &Option<Arc<Doubt>>) -> Option<Option<std::cmp::Reverse<Compar
     doubt.as_ref().map(|doubt| doubt.refused.map(std::cmp::Reverse))
 }
 
+/// The doubt of a column that has values of both. It is a `char(n)` only if both are, so none has padding.
+fn merged(one: Option<Arc<Doubt>>, other: Option<Arc<Doubt>>) -> Option<Arc<Doubt>> {
+    let [one, other] = if is_char(&one) && is_char(&other) { [one, other] } else { [one, other].map(as_text) };
+    std::cmp::max_by_key(one, other, gravity)
+}
+
 fn any_of(known: &[Doubts], nodes: impl IntoIterator<Item = NodeId>) -> Doubts {
-    let graver = |(one, other)| std::cmp::max_by_key(other, one, gravity);
+    let graver = |(one, other)| merged(other, one);
     let both = |one: Doubts, other: Doubts| one.into_iter().zip(other).map(graver).collect();
     nodes.into_iter().map(|node| known[node].clone()).reduce(both).unwrap_or_default()
 }
