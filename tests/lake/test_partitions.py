@@ -4,6 +4,7 @@ import datetime
 import shutil
 
 import duckdb
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -58,6 +59,33 @@ def test_a_day_in_a_folders_name_replaces_no_timestamps_unasked(folder_lake, tmp
     pl.from_arrow(when).write_parquet(tmp_path / "data/exact", partition_by="date")
     got = folder_lake.read({"t": {"path": "t/", "columns": {"date": "DATE"}}, "exact": "exact/"})
     assert got["t"]["date"].to_pylist() == [datetime.date(2024, 1, 1)] and rows(got["exact"]) == rows(when)
+
+
+def test_timestamps_that_differ_from_their_folder_stop_only_a_run_that_reads_them(folder_lake, tmp_path):
+    (folder := tmp_path / "data/t/day=2024-01-01").mkdir(parents=True)
+    pq.write_table(pa.table({"id": [1], "day": [datetime.datetime(2024, 1, 1, 10, 30)]}), folder / "a.parquet")
+    assert folder_lake.read({"t": "t/"}, {"s": "SELECT id FROM t"})["s"].to_pydict() == {"id": [1]}
+    for condition in ("day > TIMESTAMP '2024-01-01 05:00:00'", "day < TIMESTAMP '2024-01-01 05:00:00'"):
+        with pytest.raises(AssertionError, match="declare `day` under `columns`"):
+            folder_lake.read({"t": "t/"}, {"s": f"SELECT id FROM t WHERE {condition}"})
+    pq.write_table(pa.table({"day": [datetime.datetime(2024, 1, 1, 10, tzinfo=datetime.UTC)]}), folder / "a.parquet")
+    assert "declare `day` under `columns`" in folder_lake.refusal("t/")
+
+
+@pytest.mark.parametrize(
+    ("kind", "zone"), [("parquet", None), ("parquet", "UTC"), ("parquet", "Europe/Berlin"), ("csv", None)]
+)
+def test_midnights_in_the_folders_of_their_days_are_read(folder_lake, tmp_path, kind, zone):
+    for n in (1, 2):
+        (folder := tmp_path / f"data/t/day=2026-01-0{n}").mkdir(parents=True)
+        frame = pd.DataFrame({"day": pd.to_datetime([f"2026-01-0{n}"]).tz_localize(zone), "id": [n]})
+        if kind == "csv":
+            frame.to_csv(folder / "a.csv", index=False, date_format="%F %T")
+        else:
+            frame.to_parquet(folder / "a.parquet")
+            frame[["id"]].to_parquet(folder / "b.parquet")
+    got = folder_lake.read({"t": "t/"}, {"s": "SELECT DISTINCT day, id FROM t WHERE day > '2026-01-01'"})
+    assert got["s"].to_pylist() == [{"day": (datetime.date if zone else datetime.datetime)(2026, 1, 2), "id": 2}]
 
 
 def test_a_partition_column_has_the_declared_type(folder_lake, tmp_path):

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use ::parquet::file::metadata::ParquetStatisticsPolicy;
-use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
+use arrow::{array::IntervalDayTimeArray, compute::kernels::numeric::add, datatypes::IntervalDayTime};
+use baton_types::{Bounds, ColumnBounds, Filter, Pruned, Value};
 
 use crate::{
     File, InputError, InputSpec, Snapshot,
@@ -111,8 +112,16 @@ impl Pruning<'_> {
     fn of_partition(&self, file: &File) -> ColumnBounds {
         let schema = self.snapshot.schema();
         let of_column = |&column: &usize| {
-            let value = source::constant_in(file, schema.fields().get(column)?, self.spec, &self.snapshot.mapping);
-            Some((column, Bounds::of_constant(&value.ok()??)))
+            let field = schema.fields().get(column)?;
+            let value = source::constant_in(file, field, self.spec, &self.snapshot.mapping).ok()??;
+            let mut bounds = Bounds::of_constant(&value);
+            // A file whose own times could pass is read, which shows whether it has any.
+            if self.snapshot.table.is_none() && source::may_hide_times(file, field, self.spec) {
+                let next_day = add(&value, &IntervalDayTimeArray::new_scalar(IntervalDayTime::new(1, 0))).ok()?;
+                let Value::Number(end) = Bounds::of_constant(&next_day).greatest? else { return None };
+                bounds.greatest = Some(Value::Number(end - 1));
+            }
+            Some((column, bounds))
         };
         self.columns.iter().filter_map(of_column).collect()
     }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        ArrayRef, BooleanArray, BooleanBufferBuilder, DictionaryArray, Int32Array, RecordBatch, StringArray,
+        ArrayRef, BooleanArray, BooleanBufferBuilder, DictionaryArray, Int32Array, RecordBatch, Scalar, StringArray,
         new_null_array,
     },
-    compute::{filter_record_batch, take},
-    datatypes::{DataType, Field, Schema},
+    compute::{cast, filter_record_batch, kernels::cmp::neq, take},
+    datatypes::{DataType, Field, Schema, TimeUnit},
 };
 use roaring::RoaringTreemap;
 
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     ColumnMapping, File, InputError, InputSpec,
     error::Result,
-    file::Deleted,
+    file::{Deleted, Layout},
     format::{
         self,
         parquet::{Footer, Rows},
@@ -37,6 +37,14 @@ enum Column {
     Decoded(usize, Option<Conversion>),
     /// One value, or as many of it as a batch has needed so far.
     Constant(ArrayRef),
+}
+
+/// The rows of a file, as long as its column at this `place` has no other value than its folder's.
+struct Agreeing {
+    path: String,
+    rows: Box<dyn Decoder>,
+    place: usize,
+    value: Scalar<ArrayRef>,
 }
 
 struct Assembled {
@@ -83,9 +91,49 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
     };
     let columns = Vec::from_iter(wanted.columns.iter().map(column));
     let pruned_by = decoded_places(&columns, &wanted.pruned_by);
-    let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), pruned_by, ..wanted.clone() };
-    let (path, rows) = (piece.file.path.clone(), format::decode(format, file, piece, of_file)?);
+    let (mut of_file, mut compared) = (Wanted { pruned_by, ..wanted.clone() }, Vec::new());
+    let has_footer = matches!(piece.file.layout, Layout::RowGroups { .. });
+    let footer = has_footer.then(|| Footer::read_for(&file, &of_file)).transpose()?;
+    for &column in wanted.columns.iter() {
+        if let Ok(value) = &places[column]
+            && let Some((own, value)) =
+                hidden_timestamp(&piece.file, footer.as_ref(), wanted.schema.field(column), value, &wanted.spec)
+        {
+            Arc::make_mut(&mut of_file.mapping).optional.insert(own.name().clone());
+            compared.push((decoded.len(), Scalar::new(value)));
+            decoded.push(stored.len());
+            stored.push(own.into());
+        }
+    }
+    let (path, of_file) =
+        (piece.file.path.clone(), Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), ..of_file });
+    let mut rows = match footer {
+        Some(footer) => Box::new(Rows::new(file.into(), footer, piece, of_file)?),
+        None => format::decode(format, file, piece, of_file)?,
+    };
+    for (place, value) in compared {
+        rows = Box::new(Agreeing { path: path.clone(), rows, place, value });
+    }
     Ok(Box::new(Assembled { path, rows, columns, wanted }))
+}
+
+/// The timestamp column of a file that its folder's `day` would hide, and that day in the column's type.
+fn hidden_timestamp(
+    file: &File,
+    footer: Option<&Footer>,
+    field: &Field,
+    day: &ArrayRef,
+    spec: &InputSpec,
+) -> Option<(Field, ArrayRef)> {
+    if partitions::may_hide_times(file, field, spec) {
+        return Some((field.clone(), day.clone()));
+    }
+    // A day is no instant, so the input has a date where its files have timestamps with a zone.
+    let own = footer?.schema.field_with_name(field.name()).ok()?;
+    let is_hidden = matches!((field.data_type(), own.data_type()), (DataType::Date32, DataType::Timestamp(..)));
+    (is_hidden && spec.declared(field.name()).is_none()).then_some(())?;
+    let midnight = cast(day, &DataType::Timestamp(TimeUnit::Second, None)).ok()?;
+    Some((own.clone(), cast(&midnight, own.data_type()).ok()?))
 }
 
 fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Wanted) -> Result<Box<dyn Decoder>> {
@@ -186,6 +234,21 @@ impl Decoder for Live {
             }
         }
         Ok(None)
+    }
+}
+
+impl Decoder for Agreeing {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        let Some(batch) = self.rows.next_batch()? else { return Ok(None) };
+        let differs = neq(batch.column(self.place), &self.value);
+        if differs.map_err(|error| InputError::damaged(&self.path, error))?.true_count() == 0 {
+            return Ok(Some(batch));
+        }
+        let name = batch.schema_ref().field(self.place).name();
+        let problem = format!(
+            "`{name}` has times that its partition lacks; rename the folders, or to read their values declare `{name}` under `columns`"
+        );
+        Err(InputError::columns(&self.path, problem))
     }
 }
 

@@ -14,6 +14,7 @@ pub(crate) use self::{
     assembled::{constant_in, decode, position_in},
     constants::{parse_as_delta, parse_constant},
     names::join,
+    partitions::may_hide_times,
 };
 use super::{
     Decoder, Source, Survey, Wanted, delta, iceberg,

@@ -67,14 +67,6 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
         format::check_spelling(&files[0].path, name, fields.iter().map(|field| field.name().as_str()))?;
         let position = fields.iter().position(|field| field.name() == name).unwrap_or(fields.len());
         let stored = fields.get(position).map(|field| field.data_type());
-        if let (Some(DataType::Timestamp(..)), None) = (stored, spec.declared(name))
-            && let Some((path, value)) = values.iter().find(|(_, value)| !value.contains(':'))
-        {
-            let problem = format!(
-                "`{name}` is a timestamp, but its partition has only `{value:.60}`; rename the folders, or to read their values declare `{name}` under `columns`"
-            );
-            return Err(InputError::columns(path, problem));
-        }
         let known = spec.declared(name).or(stored.filter(|stored| !stored.is_null() && misfit(stored).is_none()));
         let (data_type, doubt) =
             known.map_or_else(|| format::survey_texts(name, &values, spec), |it| (it.clone(), None));
@@ -90,6 +82,16 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
     }
     survey.schema = Schema::new(fields);
     Ok(())
+}
+
+/// Whether the file's folder gives a timestamp no time of day, which the file's own column may have.
+pub(crate) fn may_hide_times(file: &File, field: &Field, spec: &InputSpec) -> bool {
+    let is_day = |(name, value): &(String, Option<String>)| {
+        name == field.name() && value.as_ref().is_some_and(|value| !value.contains(':'))
+    };
+    matches!(field.data_type(), DataType::Timestamp(..))
+        && spec.declared(field.name()).is_none()
+        && file.part.partition.iter().any(is_day)
 }
 
 pub(super) fn misfit(path: &str, field: &Field, value: &str) -> InputError {
