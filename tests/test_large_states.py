@@ -1,6 +1,10 @@
 """A large state keeps its workers within their budget, whether its run fits or not."""
 
+import hashlib
+
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from faults.fleet import Fleet
@@ -36,6 +40,20 @@ def test_a_state_of_45_mib_stays_within_the_budget(tmp_path, budget_mib, phase):
         else:
             totals = cluster.command("table", run, "sinks/total", "--format", "csv").stdout.splitlines()
             assert totals[-1] == f"{ITERATIONS},{sum(range(ROWS)) + ROWS * (ITERATIONS - 2)}"
+
+
+@pytest.mark.parametrize("attempt", range(3))
+def test_so_it_does_in_a_longer_loop_that_no_sink_holds_back(tmp_path, attempt):
+    notes = [hashlib.sha256(b"%d" % number).hexdigest()[:40] for number in range(ROWS)]
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"id": range(ROWS), "note": notes}), data / "claims.parquet", row_group_size=50_000)
+    (workflow := tmp_path / "notes.yaml").write_text(NOTES.format(iterations=30).partition("steps:")[0])
+    fleet = Fleet(tmp_path, 3, members=1, threads=1)
+    for worker in fleet.workers:
+        worker.arguments += ["--memory", "256MiB"]
+    with fleet:
+        fleet.wait_for_status(fleet.submit(workflow, data), "its end", is_settled)
+        assert max(size_mib(worker.process.pid, "VmHWM") for worker in fleet.workers) <= 256 + OWN_MIB
 
 
 @pytest.mark.alone
