@@ -64,6 +64,13 @@ def test_the_catalog_has_no_first_row_of_a_csv_file(runs):
     assert not has_a_name(runs.cluster)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-word-of-the-path-makes-a-header.md")
+def test_nor_one_that_has_a_word_of_its_path(runs):
+    (runs.data / "arson.csv").write_text("".join(f"{name},arson\n" for name in NAMES))
+    runs.cluster.command("submit", runs.file(reading("arson.csv")), "--data", runs.data, check=False)
+    assert not has_a_name(runs.cluster)
+
+
 def test_the_catalog_has_no_extreme_of_a_column(runs):
     def varint(number):
         return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)

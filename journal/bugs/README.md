@@ -581,7 +581,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-A18: A new Iceberg column got the values of a dropped one](R2-A18-a-new-column-got-a-dropped-ones-values.md) | fixed |
 | [A19: A lagging standby was read although the URL asked for the primary](R2-A19-a-standby-was-read-for-the-primary.md) | fixed |
 | [R2-A20: An outage decided whether a record was rejected](R2-A20-an-outage-decided-what-was-rejected.md) | fixed for a record that was there in time, unless the outage lasts until half an hour before its date |
-| [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed |
+| [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed, and open for a log that is wholly hidden |
 | [A22: A `numeric` column's type followed its values](R2-A22-a-numerics-type-followed-its-values.md) | fixed |
 | [B1: A copy of a cluster removed the original's backups](R2-B1-a-copy-removed-the-originals-backups.md) | fixed |
 | [B2: A newer backup was called restored over an older one](R2-B2-a-newer-backup-was-called-restored.md) | fixed |
@@ -615,12 +615,12 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [H4: a drain counted on dead machines, and stopped every run](R2-H4-a-drain-counted-on-dead-machines.md) | fixed |
 | [H5: a run that S3 refuses keeps other large runs queued](R2-H5-a-run-that-s3-refuses-keeps-others-queued.md) | fixed |
 | [H6: a few files that keep timing out in S3 keep a wide run at version 0](R2-H6-two-files-that-time-out-keep-a-wide-run-at-version-0.md) | fixed |
-| [H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart](R2-H7-a-wide-run-saves-nothing-during-a-rolling-restart.md) | fixed |
+| [H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart](R2-H7-a-wide-run-saves-nothing-during-a-rolling-restart.md) | fixed, and open for workers of earlier releases |
 | [H8: a folder whose files were all replaced under new names pauses a run for ever, as a missing mount](R2-H8-an-overwritten-folder-pauses-a-run-for-ever.md) | fixed |
 | [H9: a drain of a worker that had left never returned](R2-H9-a-drain-of-an-absent-worker-never-returned.md) | fixed |
 | [H10: a coordinator that is held up every second or so takes half a minute to give up a frozen worker](R2-H10-a-stuttering-coordinator-waits-long-for-a-frozen-worker.md) | fixed |
 | [H11: a loop that is amended more often than it iterates saves nothing, while it says `running`](R2-H11-amendments-keep-a-slow-loop-from-saving.md) | fixed |
-| [H12: a large state table took a worker far past its memory budget](R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md) | fixed |
+| [H12: a large state table took a worker far past its memory budget](R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md) | fixed, and open for the rest of K33 |
 | [R2-K3: A stream's batch was read before its digest was durable](R2-K3-a-batch-was-read-before-its-digest-was-durable.md) | fixed |
 | [R2-K4: False statistics prune rows that match](R2-K4-false-statistics-prune-rows-that-match.md) | fixed as far as anything that is read shows it, and otherwise open |
 | [R2-K5: Damage that leaves a Parquet file readable gives wrong values](R2-K5-damage-that-leaves-a-sound-file.md) | open, if most machines have the damage before the submission |
@@ -651,7 +651,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [M7: a LightGBM file without its end lost its categories](R2-M7-a-file-without-its-end.md) | fixed |
 | [M8, K9: a `dart` regressor was beyond the promised bound](R2-M8-dart-beyond-the-bound.md) | fixed |
 | [M9: two kinds of sound model were refused](R2-M9-sound-models-refused.md) | fixed |
-| [N: A fourth correction in the last iteration was void](R2-N-amendments-a-fourth-correction-was-lost.md) | fixed |
+| [N: A fourth correction in the last iteration was void](R2-N-amendments-a-fourth-correction-was-lost.md) | fixed, but H11 is open again for the last version (`test_the_last_iteration_does_not_begin_again_without_end`, a strict xfail) |
 | [N: `show` listed a replaced amendment as in force](R2-N-amendments-show-missed-a-replacement.md) | fixed |
 | [N: One bad bit of a root's format stopped every backup](R2-N-backups-a-damaged-format-stopped-all-backups.md) | fixed |
 | [N: An older backup brought a deleted run back under a reused id](R2-N-backups-a-deleted-run-came-back-under-a-reused-id.md) | fixed |
@@ -681,6 +681,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-N: an enlarged editor snapped back](R2-N-console-an-enlarged-editor-snapped-back.md) | fixed |
 | [R2-N: a filter of two conditions gave no rows](R2-N-console-two-conditions-gave-no-rows.md) | fixed |
 | [N: a drain left runs without a coordinator for seconds](R2-N-coordinator-a-drain-left-runs-without-a-coordinator.md) | fixed |
+| [N: A failed save of a failed iteration's digests leaves a small file](R2-N-core-a-failed-save-leaves-a-small-file.md) | open |
 | [A batch in which pandas wrote `5.0` failed a stream of whole numbers](R2-N-csv-a-blank-in-a-pandas-batch-failed-a-stream.md) | fixed |
 | [A declared type changed a whole number](R2-N-csv-a-declared-type-changed-a-whole-number.md) | fixed |
 | [A filter that missed a row of totals let it be counted](R2-N-csv-a-filter-missed-the-totals.md) | fixed |
@@ -688,7 +689,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A later batch mixed decimal signs in one column](R2-N-csv-a-later-batch-mixed-decimal-signs.md) | fixed |
 | [A refresh turned a ratio into a division of integers](R2-N-csv-a-refresh-changed-a-division.md) | fixed |
 | [A refreshed value that the kept type cannot hold fails the run](R2-N-csv-a-refresh-that-does-not-fit-fails.md) | fixed |
-| [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed |
+| [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed, and open for the case under Cost |
 | [A claim with a total loss was taken for a row of totals](R2-N-csv-a-total-loss-failed-a-stream.md) | fixed |
 | [A refresh without values made a column forget that it is text](R2-N-csv-an-empty-refresh-forgot-a-type.md) | fixed |
 | [An upgrade failed a stream with decimal commas](R2-N-csv-an-upgrade-failed-a-german-stream.md) | fixed |
@@ -698,7 +699,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Many sound amounts were taken for codes](R2-N-csv-many-amounts-were-taken-for-codes.md) | fixed |
 | [Padded amounts with signs, and the dates of Java and JavaScript, were ordered as text](R2-N-csv-signed-amounts-were-ordered-as-text.md) | fixed |
 | [Some rows of totals are still counted](R2-N-csv-some-totals-are-still-counted.md) | fixed |
-| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | open |
+| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | fixed |
 | [A day of whole amounts failed a stream that drops duplicates](R2-N-csv-whole-amounts-failed-a-stream.md) | fixed |
 | [N: A copy took its own versions for the original's](R2-N-delivery-a-copy-took-its-versions-for-the-originals.md) | fixed |
 | [N: A table that a view only looked up stopped delivery](R2-N-delivery-a-looked-up-table-stopped-a-view.md) | fixed |
@@ -710,6 +711,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A version without rows made a restored run differ](R2-N-delivery-an-empty-version-made-a-run-differ.md) | fixed |
 | [N: Another cluster's rows counted as delivered](R2-N-delivery-another-clusters-rows-counted.md) | fixed |
 | [A late copy of a drain took a restarted worker away](R2-N-drains-a-late-copy-took-a-restarted-worker-away.md) | fixed |
+| [A drain that begins right after two of five machines have died does not end](R2-N-drains-two-dead-of-five-hold-a-drain.md) | open |
 | [A fork over a replaced input was told to try again, which could not help](R2-N-forks-a-fork-was-told-to-try-again-in-vain.md) | fixed |
 | [A fork was accepted although it needed more of a later refresh than was left](R2-N-forks-a-later-refresh-paused-a-fork-for-good.md) | fixed |
 | [`preview --refresh` failed for an input that is another run's table](R2-N-forks-a-preview-could-not-refresh-a-captured-table.md) | fixed |
@@ -721,7 +723,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A doubt ended at another run's table](R2-N-inputs-a-doubt-ended-at-another-run.md) | fixed |
 | [A pandas index of evenly spaced ids was NULL](R2-N-inputs-a-pandas-index-was-null.md) | fixed |
 | [A filtered refresh of copies paused for good](R2-N-inputs-a-refresh-of-copies-paused.md) | fixed |
-| [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed |
+| [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed, but H8 is open again for files in the data root itself (`test_a_data_root_that_is_written_anew_fails_the_run`, a strict xfail) |
 | [R2-N-inputs: One machine's copy decided a column that only a fork reads](R2-N-inputs-one-copy-decided-a-forks-new-column.md) | fixed |
 | [R2-N: `Prämie` and `PRÄMIE` were two columns](R2-N-inputs-two-spellings-with-an-accent.md) | fixed |
 | [A compaction during a pause lost records](R2-N-kafka-a-compaction-during-a-pause-lost-records.md) | fixed |
@@ -732,19 +734,21 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-N: An open transaction emptied the batches of other producers' records](R2-N-kafka-an-open-transaction-emptied-batches.md) | fixed |
 | [Late records behind one that was dated ahead vanished](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md) | fixed |
 | [A busy Delta table could not be submitted](R2-N-lake-a-busy-delta-table-was-refused.md) | fixed in a shared folder, and open for copies |
-| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed |
+| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed, and open for a snapshot without totals |
 | [A `metadata` folder refused every input beside it](R2-N-lake-a-metadata-folder-refused-its-neighbours.md) | fixed |
 | [A coarser partition value replaced a file's own](R2-N-lake-a-partition-replaced-exact-values.md) | fixed |
 | [An upgrade never checked a table's partition values](R2-N-lake-an-upgrade-never-checked-partition-values.md) | fixed |
 | [An upgrade stopped ordinary runs over lake tables](R2-N-lake-an-upgrade-stopped-ordinary-runs.md) | fixed |
 | [Credentials for one prefix of the data root could not read it](R2-N-lake-credentials-for-one-prefix-were-refused.md) | fixed |
+| [Midnights in the folders of their own days were refused](R2-N-lake-midnights-in-their-own-folders-were-refused.md) | fixed |
 | [R2-N: Partition values that were not matched, or had no text, became NULL](R2-N-lake-partition-values-became-null.md) | fixed |
 | [N: `status --workers` did not show a full disk](R2-N-operator-a-full-disk-was-not-shown.md) | fixed |
 | [A failed amendment took effect after later orders](R2-N-orders-a-failed-amendment-took-effect-late.md) | fixed |
 | [The list denied a run whose delete had failed](R2-N-orders-a-list-denied-a-run.md) | fixed |
 | [An acknowledged amendment was lost when the catalog came back empty](R2-N-orders-an-acknowledged-amendment-was-lost.md) | fixed |
-| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | fixed |
-| [A `uuid` that is cast to text still has its partner's spelling checked](R2-N-postgres-a-cast-uuid-fails-a-join.md) | open |
+| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | fixed for constants, open for columns and patterns |
+| [A `uuid` that was cast to text still had its partner's spelling checked](R2-N-postgres-a-cast-uuid-fails-a-join.md) | fixed |
+| [A join on a `char(n)` doubled rows](R2-N-postgres-a-char-join-doubled-rows.md) | fixed |
 | [A concurrent refresh of a materialized view refused a submission](R2-N-postgres-a-concurrent-refresh-refused-a-submission.md) | fixed |
 | [A view gave old rows with a function's new body](R2-N-postgres-a-replaced-function-met-old-rows.md) | fixed |
 | [Sound comparisons of a `uuid`'s text were refused](R2-N-postgres-a-uuids-text-was-refused.md) | fixed |
@@ -755,19 +759,30 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Row-level security without a policy gave an empty input](R2-N-postgres-row-security-hid-every-row.md) | fixed |
 | [PostgreSQL's enums, addresses and `citext` were compared as text](R2-N-postgres-types-compared-as-text.md) | fixed |
 | [A frame whose index repeats a column was refused](R2-N-python-a-repeated-index-was-refused.md) | fixed |
+| [A run over partitions is lost with all workers' disks](R2-N-runs-a-submission-is-lost-with-all-disks.md) | open |
 | [N: One 404 for a listing dropped a partition](R2-N-s3-one-404-dropped-a-partition.md) | fixed |
 | [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed for new runs; open for those of earlier releases |
 | [A linked log, or an empty table, escaped a later restriction](R2-N-security-a-linked-log.md) | fixed |
 | [A refresh delivered restricted rows for an outsider](R2-N-security-a-refresh-delivered-restricted-rows.md) | fixed |
+| [A token that was made during an outage could not be revoked](R2-N-security-a-token-from-an-outage.md) | fixed |
+| [A CSV file's first row can still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | open |
+| [An insider's delivery stopped for good](R2-N-security-an-insiders-delivery-stopped.md) | fixed |
 | [Archived partitions close an open table](R2-N-security-archived-partitions.md) | open |
+| [`baton up --etcd` needed a name that another user could have](R2-N-security-etcds-temporary-name.md) | fixed |
+| [`forget` with a recovery token could fail half way](R2-N-security-forget-failed-half-way.md) | fixed |
+| [The audit log's `input` lines were not counted](R2-N-security-input-lines-were-not-counted.md) | fixed |
+| [A new fleet that lacked a worker gave no token to forget it with](R2-N-security-no-token-before-the-founding.md) | fixed |
 | [N: part of a Kafka password was quoted to the analyst](R2-N-security-part-of-a-kafka-password-was-quoted.md) | fixed |
 | [N: the audit log named neither a run that was read as an input, nor the table of a sheet](R2-N-security-the-audit-log-missed-tables.md) | fixed |
+| [`baton up` forgot `--insecure`](R2-N-security-up-forgot-insecure.md) | fixed |
 | [N: the simulator's operator counted a draining machine toward a majority](R2-N-sim-the-operator-counted-a-draining-machine.md) | fixed |
 | [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | open |
 | [N: a constant beside a decimal lost its last zeros](R2-N-sql-a-constant-lost-its-last-zeros.md) | fixed |
 | [N: a `TIMESTAMPTZ` default moved a column to UTC](R2-N-sql-a-default-moved-a-column-to-utc.md) | fixed |
 | [N: a `FLOAT` times a quotient of decimals had 32 bits](R2-N-sql-a-float-times-a-quotient.md) | fixed |
+| [N: `-0.10` matched no `FLOAT`](R2-N-sql-a-negative-constant-missed-a-float.md) | fixed |
 | [N: a `next` lost its fraction to a `DECIMAL(38, 0)`](R2-N-sql-a-next-was-rounded-to-a-whole-decimal.md) | fixed |
+| [N: A quotient made a `DOUBLE` of a rounded key beside it](R2-N-sql-a-quotient-made-a-rounded-key-a-double.md) | fixed |
 | [N: a pro-rata amount was a cent short](R2-N-sql-a-quotient-was-cut.md) | fixed |
 | [N: `floor(days / 7) / 52` was truncated](R2-N-sql-a-rounded-integer-was-divided-as-one.md) | fixed |
 | [N: a time with a zone minus a date was an hour off](R2-N-sql-a-zoned-time-minus-a-date.md) | fixed |
@@ -776,7 +791,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
 | [N: A fork of a42355aa's fork mixed two meanings of its rules](R2-N-upgrade-a-fork-of-an-older-fork.md) | fixed |
 | [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | open |
-| [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed |
+| [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed, and open for ab9d6347 |
 | [N: The drain of the last older worker failed](R2-N-upgrade-the-last-drain-failed.md) | fixed |
 | [N: a42355aa computed runs of this release with its own SQL](R2-N-upgrade-the-older-release-computed-newer-runs.md) | fixed for runs of edition 3 |
 | [An upgraded stream read fastparquet's missing time otherwise](R2-N-upgrades-a-missing-time-changed.md) | fixed |
@@ -790,19 +805,19 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Q7: seconds since 1970 times an interval lost a microsecond](R2-Q7-seconds-times-an-interval.md) | fixed |
 | [Q8: `FILTER` did not guard a second argument](R2-Q8-a-filters-second-argument.md) | fixed |
 | [Q9: an error in a dropped group's key failed every median](R2-Q9-an-error-in-a-medians-key.md) | fixed |
-| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed |
+| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed, and open for the cases under Left |
 | [Q11: an item of `array_agg` was refused](R2-Q11-an-item-of-array-agg.md) | fixed |
 | [S1: a run over a delivered table was open to those who may not read that table](R2-S1-a-run-over-a-delivered-table-was-open.md) | fixed for runs that this release accepts |
 | [S2: an outsider saw into a restricted Iceberg table](R2-S2-an-outsider-saw-into-a-restricted-iceberg-table.md) | fixed |
 | [S3: `refresh` went on copying a run that had become restricted](R2-S3-a-refresh-brought-restricted-rows.md) | fixed |
 | [S4: a table's linked partition escaped the restriction of its place](R2-S4-a-linked-partition-escaped-its-restriction.md) | fixed for tables that this release pins |
 | [S5: a fork escaped a later restriction of its parent](R2-S5-a-fork-escaped-a-later-restriction.md) | fixed |
-| [S6: through `baton up`, other users of the host read its owner's files (K19)](R2-S6-other-users-of-the-host-read-through-up.md) | fixed |
+| [S6: through `baton up`, other users of the host read its owner's files (K19)](R2-S6-other-users-of-the-host-read-through-up.md) | fixed for `baton run` and `baton up`, but for what is left below |
 | [S7: a connection for delivery read every table (K16)](R2-S7-a-connection-for-delivery-read-every-table.md) | fixed |
-| [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed |
-| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed |
+| [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed for upgraded workers |
+| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed, but for tokens of no cluster in an upgraded one: `test_an_upgraded_cluster_refuses_a_token_of_no_cluster` is a strict xfail |
 | [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
-| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed |
+| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed, and open for the cases under Left |
 | [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
 | [S13: `baton_progress`, as an input, listed restricted runs](R2-S13-baton-progress-listed-restricted-runs.md) | fixed |
 | [S14: the cache kept rows after their run and their input were deleted (K21)](R2-S14-the-cache-keeps-rows-of-deleted-runs.md) | fixed |
@@ -826,6 +841,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-V10: differences and readouts were rounded](R2-V10-differences-and-readouts-were-rounded.md) | fixed |
 | [R2-V11: some of the console's controls did nothing](R2-V11-controls-did-nothing.md) | fixed |
 | [R2-V12: cells had other digits than on the command line](R2-V12-cells-had-other-digits.md) | fixed |
+| [R2: The reproductions of the bugs of ae3bbdf, played again](R2-earlier-reproductions.md) | none shows its bug |
 | [Leads on backups that were ruled out](R2-leads-backups.md) |  |
 | [Leads in the clients](R2-leads-clients.md) |  |
 | [Leads on lake tables that were no bugs](R2-leads-lake.md) |  |

@@ -3,6 +3,7 @@
 import http.server
 import json
 import shutil
+import subprocess
 import threading
 import time
 import urllib.error
@@ -13,7 +14,7 @@ import pytest
 from harness import baton, wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, full
+from .fleet import Fleet, full, kill
 
 COPIES = """
 inputs: {claims: claims/}
@@ -96,6 +97,18 @@ def test_nor_on_a_dead_one_of_three(seconds, tmp_path):
         baton("status", "--workers", "--cluster", asked.address)
         time.sleep(seconds)
         assert TOO_FEW in refusal_of_drain(leaver, asked)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="journal/bugs/R2-N-drains-two-dead-of-five-hold-a-drain.md"
+)
+def test_a_drain_right_after_two_of_five_have_died_ends_or_is_refused(tmp_path):
+    with Fleet(tmp_path, 5, members=1, threads=1) as fleet:
+        asked, _, leaver, *dead = fleet.workers
+        FedRun(fleet, tmp_path / "run").advance(1)
+        kill(dead)
+        done = baton("drain", leaver.name, "--cluster", asked.address, check=False, timeout=LONG_SILENCE_S + 20)
+        assert done.returncode == 0 or "fewer than" in done.stderr
 
 
 def test_nor_on_a_frozen_one_until_it_wakes(tmp_path):

@@ -1,10 +1,12 @@
 """A submission that is kept out of the catalog outlasts as many machines as one that is in it."""
 
+import pytest
+
 from harness import wait_for
 from harness.command import find
 from harness.queries import write
 
-from .fleet import Fleet
+from .fleet import Fleet, kill, start
 
 
 def test_every_machine_gets_a_submission_with_partitions(tmp_path):
@@ -12,3 +14,19 @@ def test_every_machine_gets_a_submission_with_partitions(tmp_path):
     with Fleet(tmp_path, 7, members=1, threads=1) as fleet:
         uid = fleet.wait_for_phase(fleet.submit(*workflow), "finished")["uid"]
         wait_for("all copies", lambda: all(find(worker.dir, f"**/*{uid}*") for worker in fleet.workers))
+
+
+ONLY_ON_DISKS = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-runs-a-submission-is-lost-with-all-disks.md")
+
+
+@pytest.mark.parametrize("file", ["t/a.csv", pytest.param("t/year=2026/a.csv", marks=ONLY_ON_DISKS)])
+def test_a_run_is_computed_again_after_the_loss_of_all_workers_disks(tmp_path, file):
+    workflow = write(tmp_path, {file: "n\n7\n"}, "SELECT n FROM t", {"path": "t/"})
+    with Fleet(tmp_path, 3, members=1, threads=1) as fleet:
+        fleet.wait_for_phase(run := fleet.submit(*workflow), "finished")
+        kill(fleet.workers)
+        for worker in fleet.workers:
+            worker.wipe()
+        start(fleet.workers)
+        fleet.wait_until_ready()
+        assert fleet.command("table", run, "sinks/out", "--format", "csv").stdout.split()[-1] == "1,7"

@@ -1,0 +1,15 @@
+# N: A failed save of a failed iteration's digests leaves a small file
+
+**State:** open.
+
+**Found by:** the simulator, on one of 860 seeds, during the fix for H7.
+
+**How it showed.** A file of 121 bytes that no record names stayed on a flaky disk.
+
+**Cause.** `save_failed_batches` does not remove its file if too few machines have taken it. That was read from the log and the code.
+
+**Fix.** None was tried.
+
+**Test.** None: the seed, 710171, gives another history with each change of the code.
+
+**Cost.** The file goes when its run is deleted.
