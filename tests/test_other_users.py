@@ -27,6 +27,20 @@ for (1 .. 3) { sysread($listener->accept, my $bytes, 99); print length($bytes); 
 """
 
 
+def assert_a_squatter_gets_nothing(address, dial):
+    with subprocess.Popen(["perl", "-e", SQUATTER, address], stdout=subprocess.PIPE, **STRANGER) as squatter:
+
+        def has_been_dialled():
+            dial()
+            return squatter.poll() is not None
+
+        try:
+            wait_for("three connections", has_been_dialled)
+        finally:
+            squatter.kill()
+        assert squatter.stdout.read() == "000"
+
+
 def curl(url, *options, user="nobody"):
     command = ["curl", "--silent", "--insecure", "--max-time", "60", *options, url]
     return subprocess.run(command, capture_output=True, **STRANGER | {"user": user}).stdout
@@ -80,18 +94,9 @@ def test_an_order_is_not_taken_from_a_user_who_has_hung_up(tmp_path):
 def test_nothing_is_sent_to_a_user_who_takes_the_port_of_a_dead_node(role, tmp_path):
     with Cluster(tmp_path / "cluster", 2) as cluster:
         kill(dead := cluster.nodes(role)[-1])
-        command = ["perl", "-e", SQUATTER, dead["address"]]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, **STRANGER) as squatter:
-
-            def has_been_dialled():
-                request(cluster.nodes("worker")[0]["address"], "GET", "/v1/workers")
-                return squatter.poll() is not None
-
-            try:
-                wait_for("three connections", has_been_dialled)
-            finally:
-                squatter.kill()
-            assert squatter.stdout.read() == "000"
+        assert_a_squatter_gets_nothing(
+            dead["address"], lambda: request(cluster.nodes("worker")[0]["address"], "GET", "/v1/workers")
+        )
 
 
 def test_an_insecure_cluster_is_for_everyone(tmp_path):
@@ -173,15 +178,6 @@ def test_an_etcd_that_is_started_by_hand_refuses_another_user(tmp_path):
 def test_a_client_sends_nothing_to_a_user_who_takes_a_workers_port(tmp_path):
     with Cluster(tmp_path, 2) as cluster:
         baton("down", "--dir", cluster.folder)
-        command = ["perl", "-e", SQUATTER, cluster.nodes("worker")[0]["address"]]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, **STRANGER) as squatter:
-
-            def has_been_dialled():
-                cluster.command("status", "--timeout", 1, check=False)
-                return squatter.poll() is not None
-
-            try:
-                wait_for("three connections", has_been_dialled)
-            finally:
-                squatter.kill()
-            assert squatter.stdout.read() == "000"
+        assert_a_squatter_gets_nothing(
+            cluster.nodes("worker")[0]["address"], lambda: cluster.command("status", "--timeout", 1, check=False)
+        )
