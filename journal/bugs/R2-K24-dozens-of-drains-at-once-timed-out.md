@@ -8,3 +8,5 @@
 ab9d6347 and with [the rule of H4](R2-H4-a-drain-counted-on-dead-machines.md). Every drain ended. It has not been tried on 400 workers again.
 
 **Test.** `tests/faults/test_many_drains.py`, which has not been seen to fail.
+
+**Cost.** None, as no code was changed.

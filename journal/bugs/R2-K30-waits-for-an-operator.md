@@ -10,3 +10,5 @@ demands the wait. Every command names the dead workers and `baton forget`. No st
 both went on would give two answers. The refusal, and a stream's reason, name the machines and `baton forget`.
 
 **Test.** The first two of `tests/faults/test_required_waits.py` read the advice, follow it, and get the right rows.
+
+**Cost.** None, as no code was changed.

@@ -8,3 +8,5 @@
 
 **Test.** `test_the_oldest_run_still_shows_how_far_it_is_delivered` in `tests/faults/test_many_deliveries.py`, and
 `the_largest_report_of_deliveries_fits_in_the_catalog` in `crates/protocol/src/bounds.rs`.
+
+**Cost.** None, as no code was changed.

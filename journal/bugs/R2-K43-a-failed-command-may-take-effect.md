@@ -10,3 +10,5 @@ says `no catalog quorum`. A client that knows other workers does not wait for th
 
 **Test.** `test_an_amendment_that_was_held_up_is_void_after_another_order` in `tests/faults/test_late_orders.py`, and the last of
 `tests/faults/test_required_waits.py`.
+
+**Cost.** None, as no code was changed.

@@ -9,3 +9,5 @@
 `the_least_backlog_goes_first_and_analysts_share_a_part_whatever_their_jobs_and_however_many_runs` in `crates/host/src/pool/queue.rs` checks that.
 
 `tests/test_analysts.py` has queues and turns on real workers. The day on 400 was not played again.
+
+**Cost.** None, as no code was changed.

@@ -1,6 +1,6 @@
 # One old record that was dated ahead failed every new run
 
-**State:** fixed.
+**State:** fixed. Its cost is an open bug, for which no fix is possible.
 
 **Found by** the review of the fix for A1, which caused it.
 
@@ -13,3 +13,4 @@
 **Test.** `tests/kafka/test_positions.py::test_one_that_has_old_records_behind_it_is_old_itself`.
 
 **Cost.** If that one came over an hour late, such a run does not fail for a false date before it. A run with `rejects` [lists them all](R2-A1-records-dated-ahead-vanished.md).
+`test_unless_those_came_over_an_hour_late` is expected to fail: its topic has the dates of one whose first two records both came long before `from`.

@@ -36,6 +36,16 @@ The test of the fourth silent cut would pass if a slow host used up 8 of the 30 
 | `test_a_view_that_differs_each_time_is_not_rounded` | Kept: the old view told two statements apart, and there is only one. **Restored:** a value with very many places is exact or refused (`test_nor_is_a_numeric_with_very_many_places`). |
 | `test_a_value_that_postgresql_would_change_is_not_delivered` | Its successor demands that a changed value arrives, and is counted. That is weaker. **Restored** as `test_such_a_value_never_arrives_changed`, which is expected to fail. |
 
+## Changed after ab9d6347
+
+| test | verdict |
+| --- | --- |
+| `test_only_committed_records_count` | **Restored:** a fork replays cuts with aborted and committed transactions, and cuts a later transaction by itself. |
+| `test_a_second_backup_copies_only_what_is_new_and_damage_costs_only_its_run` | Kept. A new cluster takes no token of the old one or of none, so a restored revocation has no token left to end. The test demands the refusal, and that the revocation is there. |
+| The console's preview of a version that a fork never had | Kept. It demanded another version in its place. `test_no_version_stands_in_for_one_that_a_run_never_had` has the case. |
+| The story `handovers` writes the mark of a drain itself | Kept. A drain is refused while its worker's peers do not answer, so only a write that lands late gives that history. |
+| `record_backups.py` restores with this release's client | Kept. The earlier client cannot read runs that were submitted after the upgrade. It still makes the backups. |
+
 ## Failed by chance
 
 All passed on three shared cores of a host with three times as many runnable threads as cores. So few runs prove no rare failure gone.

@@ -51,7 +51,14 @@ def test_only_committed_records_count(cluster, broker, topic):
     second.commit_transaction(TIMEOUT_S)
     topic.committed += undecided
     cluster.wait_for_phase(run, "finished")
-    assert topic.output(cluster, run) == rows_of(topic.by_timestamps())
+    assert topic.output(cluster, run) == rows_of(before := topic.by_timestamps())
+
+    second.begin_transaction()
+    (late,) = topic.send((1, 30), by=second)
+    second.commit_transaction(TIMEOUT_S)
+    fork = cluster.command("fork", run, "--at", 1, "--file", topic.workflow(12)).stdout.strip()
+    cluster.wait_for_phase(fork, "finished")
+    assert topic.output(cluster, fork) == rows_of(before | {late.id: 11}, after=1)
 
 
 def has_settled(status):

@@ -33,6 +33,16 @@ def test_one_that_has_old_records_behind_it_is_old_itself(cluster, topic):
     assert topic.output(cluster, run) == rows_of({4: 1})
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-an-old-record-dated-ahead-failed-every-run.md")
+def test_unless_those_came_over_an_hour_late(cluster, topic):
+    topic.start = now_ms()
+    topic.send((0, 2 * HOUR), (0, -2 * HOUR), (0, 0))
+    ended = cluster.wait_for_status(
+        topic.submit(cluster, 1), "an end", lambda it: it["phase"] in ("failed", "finished")
+    )
+    assert "partition 0, offset 0" in (ended["reason"] or "")
+
+
 def test_but_not_one_that_has_only_a_late_record_behind_it(cluster, topic):
     topic.start = now_ms()
     topic.send((0, 2 * HOUR), (0, -1))
