@@ -8,8 +8,7 @@
 
 **Cause.** A partition's value always came before the file's column. PyIceberg rounds it to a float when it writes a manifest again.
 
-**Fix.** Such a `DOUBLE` is read from each file whose statistics show that it has the column. Folders without a time of day stop a run that reads a timestamp of that name whose values in the files differ,
-unless the workflow declares the column. Any other folder's value still comes first, as in Spark.
+**Fix.** Such a `DOUBLE` is read from each file whose statistics show that it has the column. A plain folder [must agree with its files](R2-N-lake-a-folder-shadowed-its-files-column.md).
 
 **Test.** `tests/lake/test_lookups.py::test_a_double_that_its_manifest_has_rounded_keeps_its_files_value`, `test_partitions.py::test_a_day_in_a_folders_name_replaces_no_timestamps_unasked`
 and `tests/faults/test_upgraded_tables.py::test_only_one_that_has_read_a_wrong_partition_value_is_paused`.

@@ -9,10 +9,8 @@ After an upgrade, a run that refreshed the folder paused.
 
 **Cause.** The survey refused by the column's type alone.
 
-**Fix.** A run that reads such a column compares each file's values with its folder's, and stops only where one differs.
-A filter takes the folder for its whole day, so it cannot hide that difference.
+**Fix.** [The values are compared](R2-N-lake-a-folder-shadowed-its-files-column.md), and only a workflow that reads a column in which they differ is refused.
 
 **Test.** `tests/lake/test_partitions.py`: `test_midnights_in_the_folders_of_their_days_are_read` and `test_timestamps_that_differ_from_their_folder_stop_only_a_run_that_reads_them`.
 
-**Cost.** The column is decoded, and a filter may keep one more day. A difference may show only once the run has begun.
-A timestamp that has a zone, or lies outside its folder's day, goes unnoticed if a filter excludes that folder, or passes all of its day.
+**Cost.** That of the comparison.

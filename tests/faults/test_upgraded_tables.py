@@ -8,7 +8,7 @@ from deltalake import write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 
 from harness import baton
-from harness.queries import rows_of
+from harness.queries import rows_of, write
 
 from .fleet import Fleet
 from .test_upgrades import upgrade
@@ -92,3 +92,32 @@ def test_only_one_that_has_read_a_wrong_partition_value_is_paused(tmp_path, earl
         for run in runs[2:]:
             fleet.command("resume", run)
             fleet.wait_for_pause(run, "a partition value of")
+
+
+def test_files_that_differ_from_their_folders_fail_no_upgraded_run(tmp_path, earlier):
+    file = pa.table({"day": [datetime(2024, 1, 15, 10, 30)]})
+    ticks = {"ticks": "t/{iteration}/"}
+    kinds = {
+        "fixed": {"t": "t/1/"},
+        "refreshed": {"t": {"path": "t/1/", "refresh": 1}},
+        "stream": {"t": ticks["ticks"]},
+    }
+
+    def feed(kind, version):
+        found = {f"t/{version}/day=2024-01-15/a.parquet": file, f"t/{version}/_SUCCESS": ""}
+        sql = "SELECT t.day FROM t, ticks"
+        return write(tmp_path / kind, found, sql, inputs=kinds[kind] | ticks, loop={"iterations": 2})
+
+    fleet = Fleet(tmp_path, 3, members=1)
+    for node in fleet.nodes:
+        node.binary = earlier
+    with fleet:
+        fixed, *others = runs = [fleet.submit(*feed(kind, 1)) for kind in kinds]
+        for run in runs:
+            fleet.wait_for_version(run, 1)
+        upgrade(fleet, fleet.workers)
+        for kind in kinds:
+            feed(kind, 2)
+        assert rows_of(fleet, fixed) == [(datetime(2024, 1, 15),)] * 2
+        for run in others:
+            assert fleet.wait_for_pause(run, "`t")["saved_version"] == 1

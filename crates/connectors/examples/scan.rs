@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let next = AtomicUsize::new(0);
     let work = || -> Result<(), InputError> {
         while let Some(split) = splits.get(next.fetch_add(1, Ordering::Relaxed)) {
-            read(root, split, &Default::default(), &snapshot.mapping, &schema, &columns)?
+            read(root, split, &Default::default(), &snapshot.mapping, &schema, &columns, &[])?
                 .try_for_each(|batch| batch.map(drop))?;
         }
         Ok(())

@@ -83,6 +83,17 @@ pub enum InputError {
         /// See [`InputError::is_transient`].
         transient: bool,
     },
+    /// A file and its partition's folder disagree. It is in no message, as it needs no second opinion.
+    #[error(
+        "`{path}` has other values in `{column}` than its folder's name; rename the folders to read the files' values, \
+         or declare `{column}` under `columns` as VARCHAR to read the folders'"
+    )]
+    Shadowed {
+        /// The file.
+        path: String,
+        /// Its name is in the path.
+        column: String,
+    },
 }
 
 impl InputError {
@@ -109,6 +120,7 @@ impl InputError {
             Self::Damaged { path, .. } => format!("`{path}` is damaged"),
             Self::Columns { path, .. } => format!("`{path}` has other columns than the rest of its input"),
             Self::TooCostly { .. }
+            | Self::Shadowed { .. }
             | Self::Missing { .. }
             | Self::Changed { .. }
             | Self::Denied { .. }

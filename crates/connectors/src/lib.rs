@@ -53,7 +53,7 @@ pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
 pub use probe::Probe;
 pub use prune::prune;
-pub use reader::{Reader, read, read_pruned};
+pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, needs_confirmation, places_of_table, poll_gap, resolve_root};
 pub use snapshot::{
     Snapshot, TableVersion, batch_stamp, digest, folder_id, has_stream, list, list_batch, list_batches, look_at,

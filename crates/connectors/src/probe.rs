@@ -34,6 +34,7 @@ impl Probe {
             | InputError::Columns { .. }
             | InputError::Unsupported { .. }
             | InputError::TooCostly { .. }
+            | InputError::Shadowed { .. }
             | InputError::Denied { .. } => return None,
             InputError::Changed { path, offset, .. } => (path, *offset),
             InputError::Path { path, .. } | InputError::Missing { path, .. } | InputError::Io { path, .. } => (path, 0),

@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 
 use ::parquet::file::metadata::ParquetStatisticsPolicy;
-use arrow::{array::IntervalDayTimeArray, compute::kernels::numeric::add, datatypes::IntervalDayTime};
-use baton_types::{Bounds, ColumnBounds, Filter, Pruned, Value};
+use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
 
 use crate::{
     File, InputError, InputSpec, Snapshot,
@@ -114,14 +113,7 @@ impl Pruning<'_> {
         let of_column = |&column: &usize| {
             let field = schema.fields().get(column)?;
             let value = source::constant_in(file, field, self.spec, &self.snapshot.mapping).ok()??;
-            let mut bounds = Bounds::of_constant(&value);
-            // A file whose own times could pass is read, which shows whether it has any.
-            if self.snapshot.table.is_none() && source::may_hide_times(file, field, self.spec) {
-                let next_day = add(&value, &IntervalDayTimeArray::new_scalar(IntervalDayTime::new(1, 0))).ok()?;
-                let Value::Number(end) = Bounds::of_constant(&next_day).greatest? else { return None };
-                bounds.greatest = Some(Value::Number(end - 1));
-            }
-            Some((column, bounds))
+            Some((column, Bounds::of_constant(&value)))
         };
         self.columns.iter().filter_map(of_column).collect()
     }

@@ -50,23 +50,11 @@ pub struct Reader {
 
 /// Reads the `columns` of `schema`, in that order, from a split. The `mapping` is that of the input's snapshot.
 /// Text may come as `Utf8`, `Utf8View` or a dictionary, and an `Int32`, `Int64`, `Date32` or decimal as any signed integers
-/// that hold its units. That may differ from batch to batch.
+/// that hold its units. That may differ from batch to batch. In a column that the input was
+/// [`pruned_by`](crate::Snapshot::pruned_by), a value that contradicts its own statistics is an error.
 ///
 /// This does not wait. From a bucket it begins to fetch, so make the next split's reader while this one is at work.
 pub fn read(
-    root: &str,
-    split: &Split,
-    spec: &Arc<InputSpec>,
-    mapping: &Arc<ColumnMapping>,
-    schema: &SchemaRef,
-    columns: &[usize],
-) -> Result<Reader, InputError> {
-    read_pruned(root, split, spec, mapping, schema, columns, &[])
-}
-
-/// The same, of an input that was [`pruned_by`](crate::Snapshot::pruned_by) the statistics of some columns. A value in
-/// one of those that contradicts its own statistics is an error.
-pub fn read_pruned(
     root: &str,
     split: &Split,
     spec: &Arc<InputSpec>,

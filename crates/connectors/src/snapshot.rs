@@ -65,7 +65,7 @@ pub struct Snapshot {
     /// Unset if it was pinned in disk format 8. See [`InputSpec::is_literal`].
     #[serde(default)]
     pub knows_writers: bool,
-    /// Its metadata has the [`Self::decimal_signs`] and the [`Self::habits`].
+    /// Its metadata has the [`Self::decimal_signs`], the [`Self::habits`] and what is [`Self::shadowed`].
     #[serde(with = "as_flatbuffer")]
     pub(crate) schema: SchemaRef,
     /// How its columns are found in its files.
@@ -315,8 +315,20 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
 }
 
 pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
-    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, decimal_signs, habits, mapping, table, model } =
-        survey;
+    let Survey {
+        schema,
+        rows,
+        variety,
+        ranges,
+        sorted_columns,
+        doubts,
+        decimal_signs,
+        habits,
+        shadowed,
+        mapping,
+        table,
+        model,
+    } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -342,7 +354,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         column_fingerprints: Vec::new(),
         doubts,
         knows_writers: true,
-        schema: format::kept::with_notes(schema.fields().to_vec(), &decimal_signs, &habits),
+        schema: format::kept::with_notes(schema.fields().to_vec(), &decimal_signs, &habits, &shadowed),
         mapping: mapping.into(),
         table,
         model,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use baton_types::{Comparison, Doubt, Habit, Suspicion};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
 use super::csv::{Signs, parse_text};
@@ -23,6 +23,11 @@ impl Snapshot {
     /// By column, what else they show.
     pub fn habits(&self) -> BTreeMap<String, Habit> {
         self.notes(HABIT)
+    }
+
+    /// By column, a file that has other values in it than its partition's folder gives.
+    pub fn shadowed(&self) -> BTreeMap<String, String> {
+        self.notes(SHADOWED)
     }
 
     fn notes<T: DeserializeOwned>(&self, prefix: &str) -> BTreeMap<String, T> {
@@ -89,7 +94,7 @@ impl Snapshot {
         if fields[..] != self.schema.fields()[..] {
             self.lineage = fingerprint((self.lineage, &fields));
         }
-        self.schema = with_notes(fields, &stored, &habits);
+        self.schema = with_notes(fields, &stored, &habits, &self.shadowed());
         // It has no fingerprint until its files are pinned.
         let files = std::mem::take(&mut self.files);
         Ok(if self.fingerprint == 0 { Self { files, ..self } } else { self.with_files(files) })
@@ -99,14 +104,18 @@ impl Snapshot {
 /// Before a column's name, a key of a schema's metadata. A snapshot is in messages, whose form is fixed, and a schema is not.
 const SIGNS: &str = "decimal signs of ";
 const HABIT: &str = "habit of ";
+const SHADOWED: &str = "shadowed values of ";
 
 pub(crate) fn with_notes(
     fields: Vec<FieldRef>,
     signs: &BTreeMap<String, u8>,
     habits: &BTreeMap<String, Habit>,
+    shadowed: &BTreeMap<String, String>,
 ) -> SchemaRef {
-    let signs = signs.iter().map(|(column, bits)| (format!("{SIGNS}{column}"), bits.to_string()));
-    let metadata = signs.chain(habits.iter().map(|(column, it)| (format!("{HABIT}{column}"), json!(it).to_string())));
+    fn noted<T: Serialize>(prefix: &str, notes: &BTreeMap<String, T>) -> impl Iterator<Item = (String, String)> {
+        notes.iter().map(move |(column, note)| (format!("{prefix}{column}"), json!(note).to_string()))
+    }
+    let metadata = noted(SIGNS, signs).chain(noted(HABIT, habits)).chain(noted(SHADOWED, shadowed));
     Arc::new(Schema::new_with_metadata(fields, metadata.collect::<std::collections::HashMap<_, _>>()))
 }
 

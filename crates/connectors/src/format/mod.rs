@@ -103,10 +103,15 @@ pub(crate) fn survey(format: &dyn Format, store: &dyn Store, spec: &InputSpec, f
 }
 
 /// [`Format::decode`], in a sandbox if the format needs one.
-pub(crate) fn decode(format: &dyn Format, file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+pub(crate) fn decode(
+    format: &dyn Format,
+    file: Arc<OpenFile>,
+    piece: &Piece,
+    wanted: Wanted,
+) -> Result<Box<dyn Decoder>> {
     match needs_sandbox(format) {
-        true => Ok(Box::new(Sandboxed::new(file.into(), wanted, piece))),
-        false => format.decode(file.into(), piece, wanted),
+        true => Ok(Box::new(Sandboxed::new(file, wanted, piece))),
+        false => format.decode(file, piece, wanted),
     }
 }
 

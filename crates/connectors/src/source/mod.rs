@@ -14,7 +14,7 @@ use arrow::{
     datatypes::{Schema, SchemaRef},
 };
 
-pub(crate) use self::files::{constant_in, decode, join, may_hide_times, parse_as_delta, parse_constant, position_in};
+pub(crate) use self::files::{constant_in, decode, join, parse_as_delta, parse_constant, position_in};
 use crate::{
     ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,
@@ -67,6 +67,8 @@ pub(crate) struct Survey {
     pub decimal_signs: std::collections::BTreeMap<String, u8>,
     /// See [`crate::Snapshot::habits`].
     pub habits: std::collections::BTreeMap<String, baton_types::Habit>,
+    /// See [`crate::Snapshot::shadowed`].
+    pub shadowed: std::collections::BTreeMap<String, String>,
     pub mapping: ColumnMapping,
     pub table: Option<TableVersion>,
     pub model: Option<std::sync::Arc<baton_models::Forest>>,
@@ -75,9 +77,22 @@ pub(crate) struct Survey {
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, doubts, decimal_signs, habits, mapping, table, model) =
+        let (variety, ranges, sorted_columns, doubts, decimal_signs, habits, shadowed, mapping, table, model) =
             Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, doubts, decimal_signs, habits, mapping, table, model }
+        Self {
+            schema,
+            rows,
+            variety,
+            ranges,
+            sorted_columns,
+            doubts,
+            decimal_signs,
+            habits,
+            shadowed,
+            mapping,
+            table,
+            model,
+        }
     }
 }
 

@@ -99,7 +99,7 @@ fn a_column_that_was_left_out_cannot_be_read_and_a_change_in_any_other_is_an_err
     let snapshot = pin().unwrap();
     let read = |columns| {
         let split = &split(&snapshot.files, 1 << 30)[0];
-        read(data.root(), split, &Default::default(), &Default::default(), &snapshot.schema(), columns)?
+        read(data.root(), split, &Default::default(), &Default::default(), &snapshot.schema(), columns, &[])?
             .collect::<Result<Vec<_>, _>>()
     };
     assert_fails(read(&[1]), &["t.parquet", "left out"]);

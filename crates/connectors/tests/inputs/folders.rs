@@ -50,7 +50,8 @@ fn a_batch_counts_once_it_has_its_success_file() {
     data.write("days/2/_SUCCESS", "");
     let files = pin_batch(data.root(), path, 2).unwrap().unwrap();
     let mut no_columns =
-        read(data.root(), &split(&files, 1 << 20)[0], &Default::default(), &Default::default(), &schema, &[]).unwrap();
+        read(data.root(), &split(&files, 1 << 20)[0], &Default::default(), &Default::default(), &schema, &[], &[])
+            .unwrap();
     assert_fails(no_columns.next().unwrap(), &["days/2/p.parquet", "lacks `a`"]);
     assert!(no_columns.next().is_none());
 }

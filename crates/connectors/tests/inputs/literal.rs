@@ -12,7 +12,7 @@ fn a_run_of_format_8_takes_fastparquets_missing_time_literally() {
     let nulls = |is_literal| {
         let (spec, splits) =
             (Arc::new(InputSpec { is_literal, ..InputSpec::default() }), split(&pinned.files, 1 << 20));
-        let mut batches = read(data.root(), &splits[0], &spec, &pinned.mapping, &pinned.schema(), &[0]).unwrap();
+        let mut batches = read(data.root(), &splits[0], &spec, &pinned.mapping, &pinned.schema(), &[0], &[]).unwrap();
         batches.next().unwrap().unwrap().column(0).null_count()
     };
     assert_eq!([false, true].map(nulls), [1, 0]);

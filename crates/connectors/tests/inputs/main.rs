@@ -66,7 +66,7 @@ fn mapped_rows(
     let columns = Vec::from_iter(0..schema.fields().len());
     let mut rows = Vec::new();
     for split in split(files, target_bytes) {
-        for batch in read(root, &split, &Default::default(), mapping, schema, &columns)? {
+        for batch in read(root, &split, &Default::default(), mapping, schema, &columns, &[])? {
             rows.extend(render(&batch?));
         }
     }
@@ -78,7 +78,7 @@ fn rows_of_halves(root: &str, files: &[File], schema: &SchemaRef, target_bytes: 
     let halve = |split: baton_connectors::Split| split.halves().map_or(vec![split], Vec::from);
     let parts = Vec::from_iter(split(files, target_bytes).into_iter().flat_map(halve).flat_map(halve).flat_map(halve));
     let columns = Vec::from_iter(0..schema.fields().len());
-    let read = |part| read(root, part, &Default::default(), &Default::default(), schema, &columns).unwrap();
+    let read = |part| read(root, part, &Default::default(), &Default::default(), schema, &columns, &[]).unwrap();
     (parts.iter().flat_map(read).flat_map(|batch| render(&batch.unwrap())).collect(), parts.len())
 }
 

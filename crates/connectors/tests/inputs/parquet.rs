@@ -61,7 +61,7 @@ fn every_row_is_read_once_however_a_file_is_cut() {
                 assert!(halved == wanted && (group_rows > 70 || parts >= 8));
                 let batches = split(&files, target_bytes).into_iter();
                 let batches = batches.flat_map(|split| {
-                    read(data.root(), &split, &Default::default(), &Default::default(), &snapshot.schema(), &[])
+                    read(data.root(), &split, &Default::default(), &Default::default(), &snapshot.schema(), &[], &[])
                         .unwrap()
                 });
                 assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 5000);
@@ -130,6 +130,7 @@ fn integers_and_texts_come_as_they_were_written_and_the_integers_narrow() {
             &Default::default(),
             &snapshot.schema(),
             &[0, 1, 2, 3, 4, 5],
+            &[],
         );
         assert!(reader.unwrap().all(|batch| batch.unwrap().column(0).data_type() == &DataType::Int8), "{variant}");
     }
@@ -194,6 +195,7 @@ fn columns_come_in_the_order_asked_for_and_repeated_text_as_a_dictionary() {
         &Default::default(),
         &snapshot.schema(),
         &[2, 0, 1, 0],
+        &[],
     )
     .unwrap();
     let batch = reader.next().unwrap().unwrap();

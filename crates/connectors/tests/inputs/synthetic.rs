@@ -22,7 +22,7 @@ fn any_split_of_ten_billion_claims_can_be_made() {
     let root = "synthetic:claims=10000000000";
     let snapshot = pin(root, &"claims/".into()).unwrap();
     let last = split(&snapshot.files, 8 << 20).pop().unwrap();
-    let batch = read(root, &last, &Default::default(), &Default::default(), &snapshot.schema(), &[0])
+    let batch = read(root, &last, &Default::default(), &Default::default(), &snapshot.schema(), &[0], &[])
         .unwrap()
         .last()
         .unwrap()

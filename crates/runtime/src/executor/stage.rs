@@ -272,12 +272,19 @@ pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -
     let types = Vec::from_iter(columns.iter().map(|&column| input.schema.field(column).data_type().clone()));
     let root = executor.host.runtime.locate(&executor.start.definition.data);
     baton_connectors::share_buckets(executor.fleet.known().len());
-    match baton_connectors::read_pruned(&root, &split, &input.spec, mapping, &input.schema, columns, &input.pruned_by) {
+    let reader = baton_connectors::read(&root, &split, &input.spec, mapping, &input.schema, columns, &input.pruned_by);
+    let edition = executor.start.definition.edition;
+    let fault = move |error| match error {
+        // Earlier editions took the folder's value.
+        baton_connectors::InputError::Shadowed { .. } if edition < 3 => Fault::halted(&name, &error),
+        _ => Fault::of_read(&name, &split, error),
+    };
+    match reader {
         Ok(reader) => Box::new(reader.or_from(copy).map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),
-            Err(error) => Err(Fault::of_read(&name, &split, error)),
+            Err(error) => Err(fault(error)),
         })),
-        Err(error) => Box::new(std::iter::once(Err(Fault::of_read(&name, &split, error)))),
+        Err(error) => Box::new(std::iter::once(Err(fault(error)))),
     }
 }
 

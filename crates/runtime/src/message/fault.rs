@@ -98,13 +98,18 @@ impl Fault {
     /// An error about the input with this name that needs no second opinion, or has had one.
     pub fn of_input(name: &str, error: &InputError) -> Self {
         if let InputError::TooCostly { .. } = error {
-            return Self::RetryableFailure(RetryableFailure::Halted(format!("input `{name}`: {}", error.summary())));
+            return Self::halted(name, error);
         }
         if error.is_local() {
             return Self::unreadable(name, error);
         }
         let named = |cause: String| format!("input `{name}`: {cause}");
         Self::Invalid(RunError(Failure::new(&named(error.summary()), &named(error.to_string()))))
+    }
+
+    /// An error about the input with this name that pauses the run.
+    pub(crate) fn halted(name: &str, error: &InputError) -> Self {
+        Self::RetryableFailure(RetryableFailure::Halted(format!("input `{name}`: {}", error.summary())))
     }
 
     /// An error about the input with this name that only some workers have.

@@ -4,7 +4,7 @@ use std::{fmt::Write, panic::resume_unwind, sync::Arc, thread};
 
 use arrow::datatypes::SchemaRef;
 use baton_columns::ipc;
-use baton_connectors::Snapshot;
+use baton_connectors::{InputError, Snapshot};
 use baton_operators::Program;
 use baton_plan::{Columns, Graph, Input, Sizing, Strategy};
 use baton_protocol::{
@@ -164,7 +164,15 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
     let (graph, (footprint_bytes, prepared_tables)) =
         if is_sandboxed { side_by_side(measure, || try_later_plan(&graph)).0 } else { measure() };
-    Ok(Summary::of(&workflow, &graph, footprint_bytes, prepared_tables))
+    let summary = Summary::of(&workflow, &graph, footprint_bytes, prepared_tables);
+    for ((input, pinned), unread) in workflow.inputs().iter().zip(&definition.inputs).zip(&summary.unread_columns) {
+        if let Some((column, path)) = pinned.shadowed().into_iter().find(|(column, _)| !unread.contains(column)) {
+            let refusal = crate::pinning::diagnostic(input, &InputError::Shadowed { path, column }, &definition.data);
+            let hint = "a partition's folder takes the place of the files' column of that name".into();
+            return Err(vec![Diagnostic { hint, ..refusal }]);
+        }
+    }
+    Ok(summary)
 }
 
 fn with_ranges(graph: &Graph, ranges: Vec<Vec<Option<(i64, i64)>>>) -> Arc<Graph> {

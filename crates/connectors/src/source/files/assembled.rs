@@ -4,23 +4,23 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        ArrayRef, BooleanArray, BooleanBufferBuilder, DictionaryArray, Int32Array, RecordBatch, Scalar, StringArray,
+        ArrayRef, BooleanArray, BooleanBufferBuilder, DictionaryArray, Int32Array, RecordBatch, StringArray,
         new_null_array,
     },
-    compute::{cast, filter_record_batch, kernels::cmp::neq, take},
-    datatypes::{DataType, Field, Schema, TimeUnit},
+    compute::{filter_record_batch, take},
+    datatypes::{DataType, Field, Schema},
 };
 use roaring::RoaringTreemap;
 
 use super::{
     constants::parse_constant,
     evolution::{Conversion, Found, Origin},
-    names, partitions,
+    names, partitions, shadowed,
 };
 use crate::{
     ColumnMapping, File, InputError, InputSpec,
     error::Result,
-    file::{Deleted, Layout},
+    file::Deleted,
     format::{
         self,
         parquet::{Footer, Rows},
@@ -37,14 +37,6 @@ enum Column {
     Decoded(usize, Option<Conversion>),
     /// One value, or as many of it as a batch has needed so far.
     Constant(ArrayRef),
-}
-
-/// The rows of a file, as long as its column at this `place` has no other value than its folder's.
-struct Agreeing {
-    path: String,
-    rows: Box<dyn Decoder>,
-    place: usize,
-    value: Scalar<ArrayRef>,
 }
 
 struct Assembled {
@@ -65,14 +57,16 @@ struct Live {
 pub(crate) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     match &wanted.mapping.clone().stored {
         Some(stored) => of_table(file, piece, stored, wanted),
-        None => of_folder(file, piece, wanted),
+        None => of_folder(file.into(), piece, wanted),
     }
 }
 
-fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
+fn of_folder(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     let (format, part) = (names::format_of(&piece.file.path)?, &piece.file.part);
     if part.partition.is_empty() {
         return format::decode(format, file, piece, wanted);
+    } else if part.rows.is_none() {
+        shadowed::check(&piece.file, &file, &wanted)?;
     }
     let (mut stored, mut places) = (Vec::new(), Vec::new());
     for field in wanted.schema.fields() {
@@ -91,49 +85,9 @@ fn of_folder(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Box<dyn De
     };
     let columns = Vec::from_iter(wanted.columns.iter().map(column));
     let pruned_by = decoded_places(&columns, &wanted.pruned_by);
-    let (mut of_file, mut compared) = (Wanted { pruned_by, ..wanted.clone() }, Vec::new());
-    let has_footer = matches!(piece.file.layout, Layout::RowGroups { .. });
-    let footer = has_footer.then(|| Footer::read_for(&file, &of_file)).transpose()?;
-    for &column in wanted.columns.iter() {
-        if let Ok(value) = &places[column]
-            && let Some((own, value)) =
-                hidden_timestamp(&piece.file, footer.as_ref(), wanted.schema.field(column), value, &wanted.spec)
-        {
-            Arc::make_mut(&mut of_file.mapping).optional.insert(own.name().clone());
-            compared.push((decoded.len(), Scalar::new(value)));
-            decoded.push(stored.len());
-            stored.push(own.into());
-        }
-    }
-    let (path, of_file) =
-        (piece.file.path.clone(), Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), ..of_file });
-    let mut rows = match footer {
-        Some(footer) => Box::new(Rows::new(file.into(), footer, piece, of_file)?),
-        None => format::decode(format, file, piece, of_file)?,
-    };
-    for (place, value) in compared {
-        rows = Box::new(Agreeing { path: path.clone(), rows, place, value });
-    }
-    Ok(Box::new(Assembled { path, rows, columns, wanted }))
-}
-
-/// The timestamp column of a file that its folder's `day` would hide, and that day in the column's type.
-fn hidden_timestamp(
-    file: &File,
-    footer: Option<&Footer>,
-    field: &Field,
-    day: &ArrayRef,
-    spec: &InputSpec,
-) -> Option<(Field, ArrayRef)> {
-    if partitions::may_hide_times(file, field, spec) {
-        return Some((field.clone(), day.clone()));
-    }
-    // A day is no instant, so the input has a date where its files have timestamps with a zone.
-    let own = footer?.schema.field_with_name(field.name()).ok()?;
-    let is_hidden = matches!((field.data_type(), own.data_type()), (DataType::Date32, DataType::Timestamp(..)));
-    (is_hidden && spec.declared(field.name()).is_none()).then_some(())?;
-    let midnight = cast(day, &DataType::Timestamp(TimeUnit::Second, None)).ok()?;
-    Some((own.clone(), cast(&midnight, own.data_type()).ok()?))
+    let of_file = Wanted { schema: Schema::new(stored).into(), columns: decoded.into(), pruned_by, ..wanted.clone() };
+    let rows = format::decode(format, file, piece, of_file)?;
+    Ok(Box::new(Assembled { path: piece.file.path.clone(), rows, columns, wanted }))
 }
 
 fn of_table(file: OpenFile, piece: &Piece, stored: &[StoredColumn], wanted: Wanted) -> Result<Box<dyn Decoder>> {
@@ -234,21 +188,6 @@ impl Decoder for Live {
             }
         }
         Ok(None)
-    }
-}
-
-impl Decoder for Agreeing {
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some(batch) = self.rows.next_batch()? else { return Ok(None) };
-        let differs = neq(batch.column(self.place), &self.value);
-        if differs.map_err(|error| InputError::damaged(&self.path, error))?.true_count() == 0 {
-            return Ok(Some(batch));
-        }
-        let name = batch.schema_ref().field(self.place).name();
-        let problem = format!(
-            "`{name}` has times that its partition lacks; rename the folders, or to read their values declare `{name}` under `columns`"
-        );
-        Err(InputError::columns(&self.path, problem))
     }
 }
 

@@ -6,6 +6,7 @@ mod evolution;
 mod glob;
 mod names;
 mod partitions;
+mod shadowed;
 mod tables;
 mod walk;
 
@@ -14,7 +15,6 @@ pub(crate) use self::{
     assembled::{constant_in, decode, position_in},
     constants::{parse_as_delta, parse_constant},
     names::join,
-    partitions::may_hide_times,
 };
 use super::{
     Decoder, Source, Survey, Wanted, delta, iceberg,
@@ -105,6 +105,7 @@ impl<S: Store> Source for Files<S> {
             return Ok(survey);
         };
         let mut survey = format::survey(names::format_of(&first.path)?, &self.0, spec, files)?;
+        survey.shadowed = shadowed::survey(&format::Opener::Store(&self.0), spec, &survey.schema, files)?;
         partitions::add_columns(&mut survey, spec, files)?;
         Ok(survey)
     }

@@ -51,7 +51,7 @@ fn values<'a>(file: &str, folders: impl Iterator<Item = &'a str>) -> Result<Part
 }
 
 /// Adds the partition columns to the survey of the files' own. If the files have one of them too, as those of Polars do,
-/// it keeps its place and its type. Its values are the folders' all the same.
+/// it keeps its place and its type. Its values are the folders', unless it is [shadowed](super::shadowed).
 pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File]) -> Result<()> {
     let mut fields = survey.schema.fields().to_vec();
     for (level, name) in files.iter().take(1).flat_map(|file| file.part.partition_columns()).enumerate() {
@@ -82,16 +82,6 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
     }
     survey.schema = Schema::new(fields);
     Ok(())
-}
-
-/// Whether the file's folder gives a timestamp no time of day, which the file's own column may have.
-pub(crate) fn may_hide_times(file: &File, field: &Field, spec: &InputSpec) -> bool {
-    let is_day = |(name, value): &(String, Option<String>)| {
-        name == field.name() && value.as_ref().is_some_and(|value| !value.contains(':'))
-    };
-    matches!(field.data_type(), DataType::Timestamp(..))
-        && spec.declared(field.name()).is_none()
-        && file.part.partition.iter().any(is_day)
 }
 
 pub(super) fn misfit(path: &str, field: &Field, value: &str) -> InputError {

@@ -1,0 +1,23 @@
+# A partition's folder shadowed its files' own column
+
+**State:** fixed.
+
+**Found by** a reading of the fix for [midnights in their own folders](R2-N-lake-midnights-in-their-own-folders-were-refused.md), and the third independent check of the inputs and clients.
+
+**How it showed.** In `filed=2026-01/` or `filed=20260102/`, the files' timestamps `filed` became a text or a number. Under `filed=2026-01-02/`, a filter on times with a zone gave no row for one.
+An upgraded run over such a day's folder failed.
+
+**Cause.** The folder's value was held against the file's only for a day and a timestamp, and only by a reader that decoded the column. By then pruning had believed the folder.
+
+**Fix.** One rule for every type, in `source/files/shadowed.rs`: a file that has its partition's column may have no other value in it. The survey compares all files, before any is pruned,
+and a workflow or a fork that reads or filters a column that differs is refused. Another spelling, as `01` for 1, and a NULL are no difference. A declaration chooses the folder only
+with `VARCHAR` or the folder's own type, so `TIMESTAMP` does not turn times into midnights. The cases for days in the reader and in pruning are gone.
+
+A later batch has no survey, so its reader compares, and fails the iteration. A run of an earlier release keeps the folders' values that it has pinned, and pauses at such a refresh or batch.
+
+**Not taken.** Letting the file's column come first. Programs that mean the folder would get other rows in silence, and a stored run does not show whether it is one of them.
+
+**Test.** `tests/lake/test_shadowed_columns.py`, `tests/faults/test_upgraded_tables.py::test_files_that_differ_from_their_folders_fail_no_upgraded_run`.
+
+**Cost.** If the files have a partition's column, a submission opens each once more. It decodes that column unless statistics show that it agrees, so it reads CSV files twice.
+A folder such as `provider=St_Mary` over `St. Mary` needs a declaration.
