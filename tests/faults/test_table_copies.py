@@ -197,12 +197,16 @@ def test_a_shared_table_is_submitted_while_commits_keep_coming(tmp_path):
             assert before < total <= DeltaTable(folder).version() + 1
 
 
+def commit_nothing(folder, version):
+    (draft := folder / "_delta_log/.tmp").write_text('{"commitInfo": {}}')
+    draft.rename(draft.with_name(f"{version:020}.json"))
+
+
 def test_also_if_a_commit_falls_into_every_vote(tmp_path):
     folder, versions = tmp_path / "run/data/t", itertools.count(1)
 
     def commit():
-        (draft := folder / "_delta_log/.tmp").write_text('{"commitInfo": {}}')
-        draft.rename(draft.with_name(f"{next(versions):020}.json"))
+        commit_nothing(folder, next(versions))
 
     write_deltalake(folder, pa.table({"id": [7]}))
     with mounted_fleet(tmp_path, 5) as fleet:
@@ -212,6 +216,29 @@ def test_also_if_a_commit_falls_into_every_vote(tmp_path):
         with repeating(commit, 0.002):
             run = fleet.submit(workflow(tmp_path, "sum(id)"), ROOT)
         assert total_of(fleet, run) == 7
+
+
+def test_so_are_copies_that_never_have_one_newest_version(tmp_path):
+    folder, steps = tmp_path / "source/t", itertools.count(1)
+    write_deltalake(folder, pa.table({"id": [7]}))
+    with mounted_fleet(tmp_path, 5) as fleet:
+        stale, *busy = fleet.workers
+        give_copies([stale], tmp_path)
+        write_deltalake(folder, pa.table({"id": [10]}), mode="append")
+        for place, worker in enumerate(busy):
+            for version in range(max(2, 200 * place + 1), 200 * place + 201):
+                commit_nothing(folder, version)
+            DeltaTable(folder).create_checkpoint()
+            give_copies([worker], tmp_path)
+
+        def commit():
+            step = next(steps)
+            for place, worker in enumerate(busy, 1):
+                commit_nothing(copy_of(worker) / "t", 200 * place + step)
+
+        with repeating(commit, 0.01):
+            run = Client(busy[0].address, 5).submit(workflow(tmp_path, "sum(id)"), ROOT)
+        assert total_of(fleet, run) == 17
 
 
 def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
@@ -232,6 +259,19 @@ def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
         with repeating(commit, 0.002):
             run = fleet.submit(workflow(tmp_path, "sum(paid)"), ROOT)
         assert total_of(fleet, run) == CENTS[:ROWS].sum()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-busy-delta-table-was-refused.md")
+def test_and_such_copies_of_an_iceberg_table(tmp_path):
+    """Every vote finds them as here: each has one commit more than the one before."""
+    table = Table("iceberg", tmp_path)
+    with mounted_fleet(tmp_path, 3) as fleet:
+        for worker in fleet.workers:
+            table.append(0)
+            give_copies([worker], tmp_path)
+        marks = (copy_of(fleet.workers[0]) / f"t/metadata/{number}-m0.avro" for number in itertools.count())
+        with repeating(lambda: next(marks).touch(), 0.01):
+            assert "too few workers confirm" not in refusal(fleet.workers[0], workflow(tmp_path, "sum(cents)"))
 
 
 def test_the_main_job_over_a_stale_and_a_damaged_copy_outlasts_a_kill(claims, tmp_path):

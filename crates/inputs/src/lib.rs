@@ -122,6 +122,8 @@ pub(crate) enum Question {
     LookAtTable(Source, TablePart, Digest),
     /// [`Self::Pin`], of this part of a table.
     PinTable(Source, TablePart, Digest),
+    /// Which is the newest version of your copy of this table? Gets [`Answer::Newest`].
+    Newest(Source),
 }
 
 impl Question {
@@ -148,6 +150,7 @@ pub(crate) enum Answer {
     Changed,
     Digested(Result<Vec<File>, InputError>),
     Checked(Result<(), InputError>),
+    Newest(Option<u64>),
 }
 
 /// One worker's access to one data root.
@@ -185,6 +188,7 @@ impl DataRoot<'_> {
             Question::LookAtTable(source, part, listing) => {
                 Answer::Looked(view::look(self, &[Source { table: Some(part), ..source }], &[listing]).await)
             }
+            Question::Newest(source) => Answer::Newest(tables::newest(self, source).await),
             Question::PinTable(source, part, voted) => {
                 pin::pin_as_voted(self, &Source { table: Some(part), ..source }, voted).await
             }

@@ -3,23 +3,28 @@
 //! There is a vote in each of the two steps. The first is on the manifest that the log gives. The second is on what is left
 //! of that manifest after pruning, and on the contents of those files, so no later commit disturbs it.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use baton_connectors::{InputError, Snapshot};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{
-    DataRoot, Origin, Surveyed,
+    Answer, DataRoot, Origin, Question, Surveyed,
     pin::{confirm, list_one, narrow, pin_listed},
+    references::References,
     view::Source,
 };
 
 /// Workers of an earlier release neither answer these questions nor read such pins.
 const FEATURE_LEVEL: u16 = 12;
-/// Nor do they read a table whose files have ETags.
+/// Nor do they read a table whose files have ETags, or tell its newest version.
 const LEVEL_OF_TAGS: u16 = 13;
 /// The client tries again after these.
 const MOST_VOTES: usize = 8;
+/// A machine that has not told its newest version by then counts as one that is ahead of all.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a vote on a table is about.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +61,8 @@ pub(crate) async fn survey(root: DataRoot<'_>, source: Source) -> Result<Surveye
                     return Err(error);
                 } else if let Some(surveyed) = survey_shared(root, &source).await {
                     return Ok(surveyed);
+                } else if let Some(surveyed) = survey_copies(root, &source).await {
+                    return Ok(surveyed);
                 }
                 own = list_one(root, &source).await;
             }
@@ -73,6 +80,31 @@ async fn survey_shared(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> 
     source.spec.version = Some(newest.table.as_ref()?.version);
     let (_, scope, origin) = confirm(root, &source, list_one(root, &source).await).await.ok()?;
     (origin == Origin::Here).then_some((newest, scope, origin))
+}
+
+/// The same for copies of a Delta table, whose versions are in order. Most machines have had none beyond the version that
+/// is voted on, so no copy that lags decides.
+async fn survey_copies(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> {
+    has_reached(root, source, LEVEL_OF_TAGS).await.ok()?.then_some(())?;
+    let (own, references) = (newest(root, source.clone()).await?, References::usual(root.inputs));
+    let ask = async |member| match timeout(PATIENCE, root.ask(member, Question::Newest(source.clone()))).await {
+        Ok(Some(Answer::Newest(version))) => version,
+        _ => None,
+    };
+    let asked = Vec::from_iter(references.others.iter().map(ask));
+    let mut versions = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+    versions.extend(references.machines.contains(&root.inputs.fleet.me.machine).then_some(own));
+    versions.sort_unstable();
+    let mut source = source.clone();
+    source.spec.version = Some(*versions.get(references.machines.len() / 2)?);
+    confirm(root, &source, list_one(root, &source).await).await.ok()
+}
+
+/// Of this machine's copy, if it is a Delta table.
+pub(crate) async fn newest(root: DataRoot<'_>, source: Source) -> Option<u64> {
+    let source = Source { table: Some(TablePart::Log), ..source };
+    let table = pin_listed(root, &source, Vec::new()).await.ok()?.table?;
+    (table.format == "delta").then_some(table.version)
 }
 
 /// Prunes and pins the `snapshot` as most machines do.
