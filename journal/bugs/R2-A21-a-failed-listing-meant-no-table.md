@@ -16,6 +16,9 @@ Outside the data root, credentials often allow nothing. There S3's `AccessDenied
 table, as does a closed folder called `metadata`. But a policy may allow more reading than listing, so in a bucket the first commit, `_last_checkpoint` and
 the version hint are asked for by name. A data root inside a table of which the workers may see none of these is read as plain files: nothing tells it from a plain folder.
 
+**No fix is left.** The data files cannot tell: Delta's have no mark, and Iceberg's keep theirs when they are copied out. `test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_table`
+puts the same files into a table's partition and into a plain folder. With all else denied, both give the same answer to every request. To refuse the one is to refuse all credentials that are for one prefix.
+
 **Test.** In `tests/lake/test_lookups.py`, `test_a_listing_that_fails_is_not_one_without_a_log` and
 `test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_table`.
 `test_a_log_that_may_be_neither_listed_nor_read_makes_no_plain_files_of_its_table` is expected to fail.

@@ -10,6 +10,9 @@
 
 **Fix.** Only a file of the same format counts, and none in the data root itself.
 
+**Why the root stays so.** That test and `test_an_unrelated_file_in_a_bare_mount_point_fails_no_run` do the same thing: they rename the root's only file. One means a rewritten folder and the other a lost mount,
+so no listing can satisfy both. A pause can be undone and a failure cannot.
+
 **Test.** `tests/faults/test_standstills.py::test_an_unrelated_file_in_a_bare_mount_point_fails_no_run`.
 
 **Cost.** A file of that format in a bare mount point below the root still counts, as a rewritten folder looks just so.

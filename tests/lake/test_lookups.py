@@ -222,6 +222,21 @@ def test_nor_is_one_that_ends_between_two_blocks_a_smaller_table(folder_lake, tm
     assert "cut short" in folder_lake.refusal(newest(table))
 
 
+@pytest.mark.parametrize("counts", [{}, {"added-data-files": "1"}])
+def test_an_append_without_totals_must_have_its_parents_files_and_its_own(counts, folder_lake, tmp_path):
+    table = create(folder_lake, pa.table({"id": [1]}))
+    for number in (2, 3):
+        table.append(pa.table({"id": [number]}))
+    metadata = json.loads((file := tmp_path / "data" / newest(table)).read_text())
+    for snapshot in metadata["snapshots"]:
+        snapshot["summary"] = {"operation": "append"} | counts
+    file.write_text(json.dumps(metadata))
+    assert check(folder_lake, newest(table)).returncode == 0
+    lists = [file.with_name(it["manifest-list"].rpartition("/")[2]) for it in metadata["snapshots"]]
+    lists[2].write_bytes(lists[len(counts)].read_bytes())
+    assert "cut short" in check(folder_lake, newest(table)).output
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-list-cut-short-was-an-empty-table.md")
 def test_a_cut_list_is_refused_though_its_snapshot_has_no_totals(folder_lake, tmp_path):
     table = create(folder_lake, pa.table({"id": [1]}))

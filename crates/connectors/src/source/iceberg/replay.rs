@@ -9,7 +9,9 @@ use std::{
 use arrow::datatypes::{FieldRef, Schema};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
-use iceberg::spec::{self, ManifestFile, ManifestList, NameMapping, Snapshot, TableMetadata};
+use iceberg::spec::{
+    self, ManifestContentType, ManifestFile, ManifestList, NameMapping, Operation, Snapshot, TableMetadata,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -134,9 +136,17 @@ fn read_metadata(ask: &Ask, path: &str) -> Result<TableMetadata> {
 }
 
 /// By its summary, which need not tell.
-fn total_files(snapshot: &Snapshot) -> u64 {
-    let total = |key: &str| snapshot.summary().additional_properties.get(key)?.parse().ok();
-    ["total-data-files", "total-delete-files"].into_iter().filter_map(total).fold(0, u64::saturating_add)
+fn count(snapshot: &Snapshot, key: &str) -> Option<u64> {
+    snapshot.summary().additional_properties.get(key)?.parse().ok()
+}
+
+fn total_files(snapshot: &Snapshot) -> Option<u64> {
+    let totals = ["total-data-files", "total-delete-files"].into_iter().filter_map(|key| count(snapshot, key));
+    totals.reduce(u64::saturating_add)
+}
+
+fn live_files<'a>(manifests: impl Iterator<Item = &'a ManifestFile>) -> u64 {
+    manifests.flat_map(|it| [it.added_files_count, it.existing_files_count]).flatten().map(u64::from).sum()
 }
 
 fn layout<'a>(
@@ -169,15 +179,26 @@ impl Reading<'_> {
 
     /// Nothing records the size of a list, and Avro marks no end. So the files that were found are compared with the summary.
     fn check_complete(&self, snapshot: &Snapshot, ask: &Ask) -> Result<()> {
-        let lacking = total_files(snapshot).saturating_sub((self.data.len() + self.deletes.files.len()) as u64);
-        // Each total is computed from the one before, so a writer's miscount stays for ever.
+        let parent = snapshot.parent_snapshot_id().and_then(|id| self.table.snapshot_by_id(id));
         let mut miscounted = 0;
-        if let Some(parent) = snapshot.parent_snapshot_id().and_then(|id| self.table.snapshot_by_id(id))
-            && lacking > 0
-        {
-            let list = self.list(parent, ask)?;
-            let counts = list.entries().iter().flat_map(|it| [it.added_files_count, it.existing_files_count]);
-            miscounted = total_files(parent).saturating_sub(counts.flatten().map(u64::from).sum());
+        let lacking;
+        if let Some(total) = total_files(snapshot) {
+            lacking = total.saturating_sub((self.data.len() + self.deletes.files.len()) as u64);
+            // Each total is computed from the one before, so a writer's miscount stays for ever.
+            if let Some(parent) = parent.filter(|_| lacking > 0) {
+                let found = live_files(self.list(parent, ask)?.entries().iter());
+                miscounted = total_files(parent).unwrap_or(0).saturating_sub(found);
+            }
+        } else {
+            let mut least = count(snapshot, "added-data-files").unwrap_or(0);
+            // An append removes no data. In version 1, the library calls any snapshot without a summary one.
+            let is_append = snapshot.summary().operation == Operation::Append && snapshot.sequence_number() > 0;
+            if let Some(parent) = parent.filter(|_| is_append) {
+                let list = self.list(parent, ask)?;
+                let of_data = list.entries().iter().filter(|it| it.content == ManifestContentType::Data);
+                least = least.saturating_add(live_files(of_data));
+            }
+            lacking = least.saturating_sub(self.data.len() as u64);
         }
         if lacking > miscounted {
             return Err(format!(
