@@ -12,3 +12,5 @@
 `test_totals_with_another_text_are_refused_though_the_label_is_last` is expected to fail.
 
 **Cost.** Totals with another text, and their label right of all amounts, are not found.
+No rule finds just those: `currency,paid,kind / EUR,500,Glass / EUR,1500,Theft / EUR,2000,Total` is two claims with their total, and byte for byte
+also three claims, of which one is a total loss. Refusing both is what failed the stream.

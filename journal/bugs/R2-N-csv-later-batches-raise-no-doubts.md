@@ -18,6 +18,8 @@ a few words, such as `pending`, and the workflow orders it, a batch of numbers f
 the names of later partitions looked at, or columns that only rules compare.
 
 **Not taken.** Fixing one spelling for each number at submission. After `12.55`, both `12.50` and `12.5` are ordinary.
+So no check of one file can do. Nor would saved evidence give the answer: `401.91`, `250.1` and `250.10` in three files are three diagnoses, and byte for byte also two amounts, one of which two offices
+spell differently. It could only fail both streams.
 
 **Test.** In `tests/test_csv_guesses.py`: `test_a_later_batch_raises_doubts_too`,
 `test_a_later_batch_that_changes_no_answer_goes_on`, `test_numbers_that_take_the_place_of_words_are_not_ordered_as_text`.

@@ -168,7 +168,7 @@ impl Doubt {
         let option = match (self.suspicion, &self.quoted) {
             (Suspicion::Totals, _) => {
                 return format!(
-                    "remove that row, or leave it out with WHERE; to keep it, name its label in a query, or if it is no sum give the input {text}"
+                    "remove that row, or leave it out with WHERE, also in subqueries; to keep it, name its label there, or if it is no sum give the input {text}"
                 );
             }
             (Suspicion::Uuids, _) => return "write the constant in small letters, with its four hyphens".into(),

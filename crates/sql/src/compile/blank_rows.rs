@@ -1,6 +1,6 @@
 //! Follows an input's row that is NULL in some columns, as a row of totals without a label is, to see whether a result has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_plan::{AggregateCall, Expr, ExprKind, Graph, Join, JoinKind, NodeId, Relation, WindowFunction};
 use datafusion_common::ScalarValue::{self, Null};
@@ -15,16 +15,19 @@ type Row = BTreeMap<usize, ScalarValue>;
 /// Sets of these `columns` of the `input`. No result counts a row that is NULL in all columns of one set.
 pub(super) fn dropping_sets(graph: &Graph, input: usize, columns: impl Iterator<Item = usize>) -> Vec<Vec<usize>> {
     let drops = |blank: &[usize]| !is_counted(graph, input, &nulls(blank.iter().copied()));
-    let (alone, mut together): (Vec<_>, Vec<_>) = columns.partition(|&column| drops(&[column]));
+    let (alone, together): (Vec<_>, Vec<_>) = columns.partition(|&column| drops(&[column]));
     let mut sets = Vec::from_iter(alone.into_iter().map(|column| vec![column]));
     if together.len() > 1 && drops(&together) {
-        for at in (0..together.len()).rev() {
-            let column = together.remove(at);
-            if !drops(&together) {
-                together.push(column);
-            }
-        }
-        sets.push(together);
+        let shrunk = |set: Vec<usize>| {
+            set.clone().iter().rev().fold(set, |set, column| {
+                let rest = Vec::from_iter(set.iter().copied().filter(|other| other != column));
+                if drops(&rest) { rest } else { set }
+            })
+        };
+        // A row of totals has its amounts, so one set does without them if it can.
+        let mut amounts_last = together.clone();
+        amounts_last.sort_by_key(|&at| graph.inputs[input].schema.field(at).data_type().is_numeric());
+        sets.extend(BTreeSet::from([together, amounts_last]).into_iter().map(shrunk));
     }
     sets
 }
@@ -72,7 +75,7 @@ fn passed(graph: &Graph, relation: &Relation, rows: &[Option<Row>]) -> Option<Ro
         Relation::Aggregate(_, groups) if !groups.calls.is_empty() && groups.calls.iter().all(skips) => None,
         Relation::Aggregate(_, groups) => Some(known(&groups.keys)),
         // Once it has changed other rows, it is too late to leave it out.
-        Relation::Window(_, window) if window.partition_by.is_empty() => {
+        Relation::Window(_, window) if window.partition_by.iter().all(|key| value(key, &row).is_none()) => {
             let is_skipped =
                 window.calls.iter().all(|it| matches!(&it.function, WindowFunction::Aggregate(call) if skips(call)));
             Some(if is_skipped { row } else { Row::new() })
@@ -89,10 +92,11 @@ fn joined(graph: &Graph, sides: [NodeId; 2], join: &Join, rows: &[Option<Row>]) 
         let own = rows[sides[side]].as_ref()?;
         let mut row = Row::from_iter(own.iter().map(|(at, known)| (at + side * left, known.clone())));
         let mut keys = join.keys.iter().filter_map(|(one, other)| value([one, other][side], own));
-        let is_unmatched = (!join.nulls_match && keys.any(|key| key.is_null()))
+        let lacks_key = keys.any(|key| key.is_null());
+        let is_unmatched = (lacks_key && !join.nulls_match)
             || join.condition.as_ref().is_some_and(|condition| rejects(condition, &row));
         match (side, join.kind) {
-            (1, Semi | Anti | Mark) => return None,
+            (1, Semi | Anti | Mark) => return (!is_unmatched && !lacks_key).then(Row::new),
             _ if !is_unmatched => {}
             (0, Anti) => {}
             (0, Mark) => row.extend([(left, false.into())]),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, Graph, NodeId, Relation};
+use baton_plan::{AggregateCall, Expr, ExprKind, Graph, NodeId, Relation, WindowFunction};
 use baton_types::QueryText;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator::{
@@ -39,6 +39,9 @@ pub(super) fn constant_texts(graph: &Graph, may_have_totals: impl Fn(usize) -> b
     }
     let tested = BTreeSet::from_iter(sides().flat_map(|(_, value, _)| value.columns.iter().copied()));
     for (input, texts) in texts.iter_mut().enumerate().filter(|(input, _)| may_have_totals(*input)) {
+        if is_summed_whole(graph, input) {
+            texts.clear();
+        }
         for set in dropping_sets(graph, input, tested.iter().filter(|it| it.0 == input).map(|it| it.1)) {
             let names = Vec::from_iter(set.iter().map(|&at| graph.inputs[input].schema.field(at).name().as_str()));
             texts.insert(QueryText {
@@ -52,6 +55,50 @@ pub(super) fn constant_texts(graph: &Graph, may_have_totals: impl Fn(usize) -> b
     texts
 }
 
+/// Whether some query adds up all rows of the `input` without looking at any. What other queries name does not help that one.
+fn is_summed_whole(graph: &Graph, input: usize) -> bool {
+    // By node, the columns of numbers that are made just from the input's, in each of its rows.
+    let mut amounts: Vec<BTreeSet<usize>> = Vec::new();
+    for node in &graph.nodes {
+        let is_amount = |below: NodeId, value: &Expr| {
+            let (mut has_column, mut is_plain) = (false, true);
+            value.visit(&mut |part| {
+                has_column |= part.as_column().is_some();
+                is_plain &=
+                    part.data_type.is_numeric() && part.as_column().is_none_or(|at| amounts[below].contains(&at));
+            });
+            has_column && is_plain
+        };
+        let adds_up = |below: NodeId, call: &AggregateCall| {
+            ["sum", "avg"].contains(&call.function.name()) && call.arguments.iter().all(|it| is_amount(below, it))
+        };
+        let columns = 0..node.schema.fields().len();
+        let own = match &node.relation {
+            Relation::Input(at) if *at == input => columns.collect(),
+            Relation::Project(below, values) => columns.filter(|&at| is_amount(*below, &values[at])).collect(),
+            Relation::Union(parts) => parts.iter().flat_map(|&part| amounts[part].clone()).collect(),
+            Relation::Aggregate(below, groups)
+                if groups.keys.is_empty() && groups.calls.iter().any(|call| adds_up(*below, call)) =>
+            {
+                return true;
+            }
+            Relation::Window(below, window) => {
+                let mut functions = window.calls.iter().map(|call| &call.function);
+                if window.partition_by.is_empty()
+                    && window.order_by.is_empty()
+                    && functions.any(|it| matches!(it, WindowFunction::Aggregate(call) if adds_up(*below, call)))
+                {
+                    return true;
+                }
+                amounts[*below].clone()
+            }
+            _ => BTreeSet::new(),
+        };
+        amounts.push(own);
+    }
+    false
+}
+
 /// Each pair of values that an operator or a function looks at together.
 fn tests(graph: &Graph) -> Vec<(Option<Operator>, Origins<'_>, Origins<'_>)> {
     let mut tests = Vec::new();
@@ -63,6 +110,9 @@ fn tests(graph: &Graph) -> Vec<(Option<Operator>, Origins<'_>, Origins<'_>)> {
         }
         let (below, mut pending) = (node.relation.inputs(), node.relation.exprs());
         let of = |value| Origins::of(graph, &below, [value]);
+        if let Relation::Window(_, window) = &node.relation {
+            tests.extend(window.partition_by.iter().map(|key| (None, of(key), Origins::default())));
+        }
         while let Some(expr) = pending.pop() {
             match &expr.kind {
                 ExprKind::IsNull(value) => tests.push((None, of(value), Origins::default())),

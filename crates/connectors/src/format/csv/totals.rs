@@ -31,8 +31,8 @@ const WORDS: [&str; 16] = [
     "summa",
 ];
 /// These count only in a last row that adds up, as a row without a label does.
-const LAST_WORDS: [&str; 11] =
-    ["all", "overall", "alle", "suma", "razem", "toplam", "Итого", "Всего", "合計", "合计", "总计"];
+const LAST_WORDS: [&str; 12] =
+    ["null", "all", "overall", "alle", "suma", "razem", "toplam", "Итого", "Всего", "合計", "合计", "总计"];
 /// So few rows may add up to the next by chance.
 const FEW_ROWS: u64 = 4;
 const MOST_LABEL_BYTES: usize = 60;
@@ -311,7 +311,10 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
 
 /// As a spreadsheet's AutoSum makes it: it adds up, has no text, and is silent where few other rows are.
 fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Totals> {
-    let has_text = |it: &Seen| !is_silent(&it.last) && amounts(&it.last) == [None; 2];
+    let has_text = |Seen { last, .. }: &Seen| {
+        let is_whole_share = last.strip_suffix('%').is_some_and(|it| amounts(it.trim()).contains(&Some(100.0)));
+        !is_silent(last) && amounts(last) == [None; 2] && !is_whole_share && last != "-"
+    };
     let adds_up = |sign: usize| {
         let mut fields = seen.iter().map(|it| {
             let mut last = Sum::default();
