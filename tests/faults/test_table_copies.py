@@ -271,7 +271,7 @@ def test_and_such_copies_of_an_iceberg_table(tmp_path):
             give_copies([worker], tmp_path)
         marks = (copy_of(fleet.workers[0]) / f"t/metadata/{number}-m0.avro" for number in itertools.count())
         with repeating(lambda: next(marks).touch(), 0.01):
-            assert "too few workers confirm" not in refusal(fleet.workers[0], workflow(tmp_path, "sum(cents)"))
+            Client(fleet.workers[0].address, 3).submit(workflow(tmp_path, "sum(cents)"), ROOT, "--timeout", 5)
 
 
 def test_the_main_job_over_a_stale_and_a_damaged_copy_outlasts_a_kill(claims, tmp_path):
