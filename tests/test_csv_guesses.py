@@ -191,6 +191,12 @@ def test_dates_and_amounts_are_not_ordered_as_text(values, tmp_path):
     assert "cannot be ordered" in refusal(*write(tmp_path, column(*values), "SELECT max(x) FROM t"))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-some-quantities-are-ordered-as-text.md")
+@pytest.mark.parametrize("form", ["{} days 02:00:00", "{}.00 CR", "'{}", "2026-{}"])
+def test_nor_are_rarer_spellings_of_them(form, tmp_path):
+    test_dates_and_amounts_are_not_ordered_as_text([form.format(9), form.format(10)], tmp_path)
+
+
 @pytest.mark.parametrize(
     "found",
     [
