@@ -315,20 +315,7 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
 }
 
 pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
-    let Survey {
-        schema,
-        rows,
-        variety,
-        ranges,
-        sorted_columns,
-        doubts,
-        decimal_signs,
-        habits,
-        shadowed,
-        mapping,
-        table,
-        model,
-    } = survey;
+    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table, model, .. } = survey;
     // What no file gives a type is text, which any later value of a CSV stream fits.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
@@ -354,7 +341,12 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         column_fingerprints: Vec::new(),
         doubts,
         knows_writers: true,
-        schema: format::kept::with_notes(schema.fields().to_vec(), &decimal_signs, &habits, &shadowed),
+        schema: format::kept::with_notes(
+            schema.fields().to_vec(),
+            &survey.decimal_signs,
+            &survey.habits,
+            &survey.shadowed,
+        ),
         mapping: mapping.into(),
         table,
         model,
