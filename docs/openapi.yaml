@@ -789,7 +789,7 @@ components:
               records: {type: integer, description: How many of those have a committed record.}
               dated_ahead: {type: integer, description: How many of those were dated over an hour ahead.}
               bytes: {type: integer}
-              digest: {type: integer, description: "64 bits, of the records' offsets, timestamps and values."}
+              digest: {type: string, description: "Of the records' offsets, timestamps and values."}
               after: {type: [object, "null"], description: "The `offset` and `digest` of the last committed record before these."}
               last: {type: [object, "null"], description: Those of the last before `end`.}
     FixedFile:

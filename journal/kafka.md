@@ -69,6 +69,8 @@ With three brokers, a killed leader stalled a run for 12 s and a frozen one for 
 The rest had three causes. Errors that only say "ask again" were passed on. A frozen broker closes no connection, so the library would have waited 60 s before it looked for another leader. And each
 reader's idle client found that out for itself, at 10 s and an epoch each.
 
+A leader that is only cut off [goes on answering](bugs/R2-N-kafka-a-deposed-leader-hid-records.md), so no offset rests on one broker's word.
+
 Now such errors are retried for 15 s, leaders are looked up twice a second, and a client that was idle for 5 s is not used again. A question's first attempt has 5 s, and later ones 0.5 s.
 Short attempts alone would never hear a slow broker, and long ones would outlast the election. Each of these is one fault, with brokers' default timeouts. No epoch ended, and the count of records was right.
 

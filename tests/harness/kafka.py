@@ -16,6 +16,7 @@ from confluent_kafka.admin import (
     OffsetSpec,
 )
 
+from .breakable import BreakablePath
 from .command import ROOT, TIMEOUT_S, wait_for
 from .postgres import PASSWORD, make_certificate, reserve_port
 
@@ -25,7 +26,7 @@ node.id=1
 controller.quorum.voters=1@127.0.0.1:{controller}
 controller.listener.names=CONTROLLER
 listeners=PLAINTEXT://{address},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
-advertised.listeners=PLAINTEXT://{address},SECURE://localhost:{secure}
+advertised.listeners=PLAINTEXT://{address},SECURE://localhost:{secure},CONTROLLER://127.0.0.1:{path}
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT
 listener.name.secure.sasl.enabled.mechanisms=SCRAM-SHA-512,PLAIN
 listener.name.secure.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;
@@ -46,6 +47,17 @@ transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 transaction.state.log.num.partitions=1
 """
+SECOND = """
+process.roles=broker
+node.id=2
+controller.quorum.voters=1@127.0.0.1:{controller}
+controller.listener.names=CONTROLLER
+listeners=PLAINTEXT://{address}
+log.dirs=data
+log.retention.ms=-1
+log.cleaner.dedupe.buffer.size=4000000
+broker.heartbeat.interval.ms=200
+"""
 # It starts sooner with these, and is slower afterwards.
 SHORT_LIVED = ("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
 
@@ -65,12 +77,21 @@ class Kafka:
         self.authority = make_certificate(self.folder, "server")
         keys = "".join((self.folder / name).read_text() for name in ("server.key", "server.crt"))
         (self.folder / "server.pem").write_text(keys)
+        self.path_to_controller = BreakablePath(self._ports["controller"]).__enter__()
         settings = SETTINGS.format(
-            **self._ports, address=self.address, password=PASSWORD, security="org.apache.kafka.common.security"
+            **self._ports,
+            path=self.path_to_controller.port,
+            address=self.address,
+            password=PASSWORD,
+            security="org.apache.kafka.common.security",
         )
         (self.folder / "server.properties").write_text(settings)
         user = f"SCRAM-SHA-512=[name=baton,password={PASSWORD}]"
-        options = "-t", os.urandom(11).hex()[:21] + "A", "-c", "server.properties", "--add-scram", user
+        self.cluster_id = os.urandom(11).hex()[:21] + "A"
+        return self._found(self.cluster_id, "--add-scram", user)
+
+    def _found(self, cluster_id, *options):
+        options = "-t", cluster_id, "-c", "server.properties", *options
         assert self._spawn("kafka.tools.StorageTool", "format", *options).wait() == 0, self._log()
         self.start()
         return self
@@ -164,6 +185,22 @@ class Kafka:
         common = {"bootstrap.servers": self.address, "log_level": 0, "enable.idempotence": True}
         common["reconnect.backoff.max.ms"] = 200
         return Producer(common | {key.replace("_", "."): value for key, value in settings.items()})
+
+
+class SecondBroker(Kafka):
+    """Broker 2 of the `first`'s cluster. It uses that one's `path_to_controller`."""
+
+    def __init__(self, folder, first):
+        super().__init__(folder)
+        self._first = first
+
+    def __enter__(self):
+        self.folder.mkdir()
+        self._reserved = {"plain": reserve_port()}
+        self.address = f"127.0.0.1:{self._reserved['plain'].getsockname()[1]}"
+        settings = SECOND.format(address=self.address, controller=self._first.path_to_controller.port)
+        (self.folder / "server.properties").write_text(settings)
+        return self._found(self._first.cluster_id)
 
 
 def _done(futures):

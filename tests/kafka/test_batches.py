@@ -2,8 +2,11 @@
 
 import random
 
+from jsonschema import validate
+
 from harness.command import TIMEOUT_S
 from harness.experiments import answers
+from test_descriptions import API
 
 from .topics import cuts_of, lags_of, now_ms, rows_of
 
@@ -21,6 +24,12 @@ def test_the_timestamps_decide_the_batches_in_every_compression(cluster, broker,
     assert [part["start"] for part in cuts[0]["partitions"]] == [1, 0, 0]
     assert answers(cluster, "show", run)[0]["cuts"] == cuts[-20:]
     assert "offsets" in cluster.command("show", run).stdout
+
+
+def test_a_cut_is_as_the_api_describes_it(cluster, topic):
+    topic.send((0, 0), (0, 100))
+    cluster.wait_for_phase(run := topic.submit(cluster, 2), "finished")
+    validate(cuts_of(cluster, run)[1], API["components"]["schemas"]["TopicCut"])
 
 
 def test_large_batches_are_cut_on_several_threads_as_on_one(cluster, topic):

@@ -2,7 +2,7 @@
 //!
 //! A connection may hold secrets. So no message quotes it, or what the library says of it.
 
-use std::{collections::HashMap, sync::OnceLock};
+use std::{collections::HashMap, sync::OnceLock, time::Duration};
 
 use baton_types::Topic;
 use percent_encoding::percent_decode_str;
@@ -71,7 +71,7 @@ pub(super) struct Client {
 }
 
 impl Client {
-    /// This does not wait for the brokers.
+    /// Like each other kind, it knows the partitions' leaders before it is used.
     pub fn new(topic: &Topic, tuning: &[(&str, &str)]) -> Result<Self> {
         Self::with_isolation(topic, tuning, Isolation::Committed)
     }
@@ -122,12 +122,28 @@ impl Client {
             };
             InputError::denied(&path, format!("in {variable}, {cause}"))
         })?;
-        Ok(Self { handle, path, name: topic.name.clone(), variable })
+        let client = Self { handle, path, name: topic.name.clone(), variable };
+        client.describe().map(|_| client)
+    }
+
+    /// A leader that is cut off from the other brokers goes on answering, with a log that ends too soon. Only its successor
+    /// is sure to know better, so all who could be that are asked. The library keeps the latest leader that it has heard of.
+    fn canvass(&self, limit: Duration) -> Result<(String, usize), Code> {
+        let first = self.handle.describe(&[None], limit)?.remove(0);
+        let others = self.handle.describe(&Vec::from_iter(first.in_sync.into_iter().map(Some)), limit);
+        match others {
+            Ok(others) if others.iter().all(|it| it.id == first.id) => {
+                Ok((first.id, others.iter().map(|it| it.partitions).fold(first.partitions, usize::max)))
+            }
+            // Not all have heard yet that the topic was made or deleted.
+            Ok(_) | Err(Code::UnknownTopicOrPartition) => Err(Code::LeaderNotAvailable),
+            Err(code) => Err(code),
+        }
     }
 
     /// The topic's id, and how many partitions it has.
     pub fn describe(&self) -> Result<(String, usize)> {
-        let (id, partitions) = patiently(|limit| self.handle.describe(limit)).map_err(|code| self.explain(code))?;
+        let (id, partitions) = patiently(|limit| self.canvass(limit)).map_err(|code| self.explain(code))?;
         let too_many = || InputError::unsupported(&self.path, format!("has over {MAX_PARTITIONS} partitions"));
         (partitions <= MAX_PARTITIONS).then_some((id, partitions)).ok_or_else(too_many)
     }
@@ -164,7 +180,8 @@ impl Client {
             Ok(offsets)
         };
         let code_of = |error: KafkaError| error.rdkafka_error_code().unwrap_or(Code::Fail);
-        patiently(|limit| ask(limit).map_err(code_of)).map_err(|code| self.explain(code))
+        patiently(|limit| self.canvass(limit).and_then(|_| ask(limit).map_err(code_of)))
+            .map_err(|code| self.explain(code))
     }
 
     /// The same for the beginning or the end, which every partition has.
@@ -196,8 +213,15 @@ impl Client {
             return self.explain(code);
         }
         let how = format!("offset {offset} of partition {partition} has expired, or the brokers have lost it");
-        match (self.partitions_of(id), code) {
+        let is_there = |partitions| -> Result<bool> {
+            let edge = |edge| self.edges(partition + 1, edge).map(|edges| edges[partition]);
+            Ok(code == Code::AutoOffsetReset
+                && partition < partitions
+                && (edge(Offset::Beginning)?..=edge(Offset::End)?).contains(&offset))
+        };
+        match (self.partitions_of(id).and_then(is_there), code) {
             (Err(error), _) => error,
+            (Ok(true), _) => self.explain(Code::NotLeaderForPartition),
             (_, Code::AutoOffsetReset | Code::LogTruncation) => InputError::changed(&self.path, 0, how),
             _ => self.explain(code),
         }

@@ -4,7 +4,7 @@
 //! that all which is left has been aborted.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     ffi::{CStr, CString, c_char, c_void},
     ptr::{null, null_mut},
     sync::Arc,
@@ -47,6 +47,14 @@ impl<T> Drop for Owned<T> {
     }
 }
 
+/// A topic as one broker knows it.
+pub(super) struct Description {
+    pub id: String,
+    pub partitions: usize,
+    /// The brokers that lead one of its partitions, or could be elected to.
+    pub in_sync: BTreeSet<i32>,
+}
+
 /// A topic, and the client that must outlive it.
 pub(super) struct Handle {
     topic: Owned<rd_kafka_topic_t>,
@@ -63,21 +71,38 @@ impl Handle {
         Ok(Self { topic: topic.ok_or(KafkaError::Global(Code::InvalidTopic))?, name, consumer })
     }
 
-    /// The topic's id, and how many partitions it has.
-    pub fn describe(&self, limit: Duration) -> Result<(String, usize), Code> {
-        let (queue, mut name) = (self.queue()?, self.name.as_ptr());
-        // SAFETY: the request copies its arguments. All that is read belongs to `event`, which lives to the end of the block.
-        unsafe {
-            let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
-            rd_kafka_DescribeTopics(self.consumer.client().native_ptr(), topics, null(), queue.0);
-            rd_kafka_TopicCollection_destroy(topics);
+    /// What each of these brokers says of the topic. `None` is any of them.
+    pub fn describe(&self, brokers: &[Option<i32>], limit: Duration) -> Result<Vec<Description>, Code> {
+        let (queue, mut name, client) = (self.queue()?, self.name.as_ptr(), self.consumer.client().native_ptr());
+        for broker in brokers {
+            // SAFETY: the request copies its arguments.
+            unsafe {
+                let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_ANY);
+                let options = Owned::new(options, rd_kafka_AdminOptions_destroy).ok_or(Code::Fail)?;
+                if let Some(broker) = *broker {
+                    check(rd_kafka_AdminOptions_set_broker(options.0, broker, null_mut(), 0))?;
+                }
+                let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
+                rd_kafka_DescribeTopics(client, topics, options.0, queue.0);
+                rd_kafka_TopicCollection_destroy(topics);
+            }
+        }
+        // SAFETY: all that is read belongs to `event`, which lives to the end of the block.
+        let next = |_| unsafe {
             let event = self.answer(&queue, limit)?;
             let result = rd_kafka_event_DescribeTopics_result(event.0);
             let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
             check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
             let id = text(rd_kafka_Uuid_base64str(rd_kafka_TopicDescription_topic_id(topic)));
-            Ok((id.replace('+', "-").replace('/', "_"), list(rd_kafka_TopicDescription_partitions, topic).len()))
-        }
+            let partitions = list(rd_kafka_TopicDescription_partitions, topic);
+            let in_sync = partitions.iter().flat_map(|&it| list(rd_kafka_TopicPartitionInfo_isr, it));
+            Ok(Description {
+                id: id.replace('+', "-").replace('/', "_"),
+                partitions: partitions.len(),
+                in_sync: in_sync.map(|it| rd_kafka_Node_id(it)).collect(),
+            })
+        };
+        brokers.iter().map(next).collect()
     }
 
     /// The topic's configuration.
