@@ -373,3 +373,17 @@ def test_two_spellings_in_a_plain_folder_are_refused_beyond_ascii_too(folder_lak
     for number, name in enumerate(["Prämie", "PRÄMIE"]):
         pq.write_table(pa.table({"id": [number], name: [100]}), folder / f"{number}.parquet")
     assert "use one spelling" in folder_lake.refusal("t/")
+
+
+def test_a_refresh_waits_for_the_log_of_a_table_that_is_written_anew(folder_lake, tmp_path):
+    for mode in ("error", "overwrite"):
+        write_deltalake(table := tmp_path / "data/t", pa.table({"total": [300]}), mode=mode)
+    run = folder_lake.begin({"path": "t/", "refresh": 1}, "SELECT sum(total) AS total FROM t")
+    (table / "_delta_log").rename(tmp_path / "log")
+    folder_lake.tick(2)
+    status = folder_lake.cluster.wait_for_status(
+        run, "a verdict", lambda it: it["saved_version"] == 2 or "has lost its delta log" in (it["reason"] or "")
+    )
+    assert status["saved_version"] == 1
+    (tmp_path / "log").rename(table / "_delta_log")
+    assert folder_lake.totals(run) == [300, 300]

@@ -110,7 +110,10 @@ impl Worker {
         let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
         let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
-        pairs.try_for_each(|(input, (old, new))| check_source(&input.name, input.spec.service.as_ref(), old, new))?;
+        pairs.try_for_each(|(input, (old, new))| {
+            check_format(&input.name, old, new)?;
+            check_source(&input.name, input.spec.service.as_ref(), old, new)
+        })?;
         let new_graph = self.graph_of(&submission).await?;
         if submission.columns != previous.columns || check_fit(graph, &new_graph, 0).is_err() {
             let cause =
@@ -172,6 +175,16 @@ impl Worker {
     pub(crate) async fn keep_as(&self, run: &RunKey, name: FileName, contents: Bytes) -> Result<(), Refusal> {
         let kept = self.parts.store.put(run, name, contents).await;
         kept.map_err(|error| Refusal::Unavailable(format!("too few workers: {error}")))
+    }
+}
+
+/// While a table is removed or written anew, its folder has no log, and holds dead or uncommitted files.
+fn check_format(input: &str, old: &Snapshot, new: &Snapshot) -> Result<(), Refusal> {
+    match [old, new].map(|snapshot| snapshot.table.as_ref().map(|table| &table.format)) {
+        [Some(was), is] if is != Some(was) => Err(Refusal::Invalid(format!(
+            "`{input}` has lost its {was} log. If that is to stay so, fork the run with `--refresh {input}`"
+        ))),
+        _ => Ok(()),
     }
 }
 
