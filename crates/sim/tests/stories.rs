@@ -483,7 +483,7 @@ fn a_missed_deletion_and_a_lost_disk_are_found_among_many_ended_runs() {
 
 #[test]
 fn a_large_catalog_is_copied_whole_and_by_few_mirrors() {
-    check("large_catalog", 4, ("large catalogs that few mirrors have kept", 4));
+    check("large_catalog", 12, ("large catalogs that few mirrors have kept", 12));
 }
 
 #[test]

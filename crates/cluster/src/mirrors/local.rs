@@ -49,7 +49,7 @@ pub(crate) struct LocalMirror {
 /// A snapshot of several pages that a batch waits for.
 #[derive(Default)]
 struct Copying {
-    /// How many it has beyond the first, until it has ended.
+    /// How many it has, until it has ended.
     pages: u64,
     /// Why the last has failed, until a caller is told.
     failure: Option<MirrorReply>,
@@ -246,7 +246,7 @@ impl LocalMirror {
         Ok(MirrorReply::Synced(self.machine.clone()))
     }
 
-    /// `on_page` is given the number of each, from 0.
+    /// If there are several pages, `on_page` is given the number of each, from 1.
     async fn take_snapshot(&self, on_page: impl Fn(u64)) -> Result<Snapshot, MirrorReply> {
         let (catalog, mut contents) = (&*self.gate.raw, Contents::new(self.host.runtime.random()));
         let before = Look::at(catalog).await.map_err(failed)?;
@@ -254,8 +254,10 @@ impl LocalMirror {
         while let Some(page) = pages.next().await.map_err(failed)? {
             let changes = page.into_iter().map(|entry| (entry.key, Some(entry.value))).collect();
             contents.append(&*self.host.disk, changes).await.map_err(unsynced)?;
-            on_page(number);
-            number += 1;
+            if number > 0 || pages.has_more() {
+                number += 1;
+                on_page(number);
+            }
         }
         contents.end_snapshot();
         let after = Look::at(catalog).await.map_err(failed)?;

@@ -184,6 +184,10 @@ impl<'a> Pages<'a> {
         Self { catalog, reads: vec![first], uncut: Vec::new() }
     }
 
+    pub fn has_more(&self) -> bool {
+        !(self.reads.is_empty() && self.uncut.is_empty())
+    }
+
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>, Unavailable> {
         if let Some(mut rest) = self.uncut.pop_if(|_| self.reads.is_empty()) {
             // With room to spare, so that a page which is not full shows the end of its range.
