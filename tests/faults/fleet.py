@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import warnings
 from pathlib import Path
 
 import pytest
@@ -50,10 +51,14 @@ class Node:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.process.pid, number)
 
+    def assert_alive(self):
+        code = self.process.poll()
+        assert code is None, f"{self.name} stopped by itself, with {code}: {self.log.read_bytes()[-600:]}"
+
     def kill(self):
         if not self.process:
             return
-        assert self.process.poll() is None, f"{self.name} stopped by itself, with {self.process.returncode}"
+        self.assert_alive()
         with dying(f"the children of {self.name}", _family(self.process.pid)):
             self.signal(signal.SIGKILL)
             self.process.wait()
@@ -155,9 +160,21 @@ class Fleet(Client):
         return sum(log.read_bytes().count(words.encode()) for log in (self.folder / "logs").iterdir())
 
     def metric(self, name):
-        """Its sum over the workers, each since it last started."""
-        lines = self._get("metrics", self.workers).stdout.splitlines()
+        """Its sum over the workers that are up, each since it last started."""
+        lines = "".join(self.scrape(worker) for worker in self.workers if worker.process).splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(f"{name} "))
+
+    def scrape(self, worker):
+        """A worker's metrics. It asks until there is an answer, and pytest's summary says why there was none."""
+
+        def probe():
+            done = self._get("metrics", [worker], "--fail-with-body", "--show-error")
+            if done.returncode == 0:
+                return done.stdout
+            worker.assert_alive()
+            warnings.warn(f"{worker.name} gave no metrics: {done.stderr}{done.stdout[:300]}", stacklevel=1)
+
+        return wait_for(f"the metrics of {worker.name}", probe)
 
     def _get(self, path, workers, *options):
         curl = [*self.network.enter(), "curl", "--silent", "--noproxy", "*", *options]

@@ -148,6 +148,16 @@ def test_another_workflow_and_a_restarted_fleet_read_no_column_twice(data, tmp_p
         assert runs.run(OTHER.replace("id % 3", "(id + cents) % 3")) == (0, 4 * SALES, 0)
 
 
+def test_a_scrape_whose_connection_is_reset_leaves_no_worker_out_of_the_count(data, namespaces, tmp_path):
+    with Fleet(tmp_path, 3, members=1, network=namespaces, **SMALL_SPLITS) as fleet:
+        runs = Runs(fleet, data)
+        values = runs.run(STAYING)
+        every_other = f"ip saddr {namespaces.CLIENTS} tcp flags == syn numgen inc mod 2 == 0 reject with tcp reset"
+        namespaces.shell(f"nft add rule ip cuts incoming {every_other}", fleet.workers[0].host)
+        with pytest.warns(match="worker-0 gave no metrics"):
+            assert tuple(runs.values()) == values
+
+
 def test_a_deleted_run_takes_its_tables_and_columns_off_the_disks(data, tmp_path):
     """Most of these workers have none of its checkpoints."""
     with Fleet(tmp_path, 7, members=1, **SMALL_SPLITS) as fleet:

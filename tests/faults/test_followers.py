@@ -3,8 +3,6 @@
 `bench/followers` measures how long that takes. Here it is counted, which gives the same on a slow machine.
 """
 
-import re
-import subprocess
 import time
 
 import pytest
@@ -22,9 +20,7 @@ TIME_TO_REFUSE_S = 5
 
 def count_refusing(fleet, workers):
     """How many of these workers have told a client that they are unavailable."""
-    curl = [*fleet.network.enter(), "curl", "--silent", "--noproxy", "*"]
-    pages = subprocess.run([*curl, *(f"http://{it.address}/metrics" for it in workers)], capture_output=True, text=True)
-    return len(re.findall(r'^baton_http_responses_total\{code="503"\}', pages.stdout, re.MULTILINE))
+    return sum('\nbaton_http_responses_total{code="503"}' in fleet.scrape(worker) for worker in workers)
 
 
 @pytest.mark.parametrize(
