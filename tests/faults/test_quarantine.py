@@ -131,13 +131,13 @@ def test_a_run_for_which_workers_are_killed_for_memory_is_paused_after_two(tmp_p
         fleet.resume_harmless(bad)
 
 
-def crash_in_planning(fleet, bad):
+def crash_in_planning(fleet, bad, how="abort"):
     # New processes have not planned it yet.
     fleet.command("pause", bad.id)
     kill(fleet.workers)
     fleet.restart()
     fleet.wait_for_workers()
-    fleet.arm("abort")
+    fleet.arm(how)
     # Every worker may die before one has answered. The quarantine shows that the order took effect.
     fleet.command("resume", bad.id, check=False)
     fleet.wait_for_quarantine(bad, meanwhile=fleet.restart)
@@ -162,8 +162,8 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-K32-a-wide-run-crashes-many-workers-at-once.md")
 def test_the_first_attempt_of_such_a_run_costs_two_workers_at_most(tmp_path, cache):
     with WiredFleet(tmp_path, cache, "compute", "deadly-") as fleet:
-        crash_in_planning(fleet, fleet.fed_run("bad", DEADLY))
-        assert len(fleet.count_deaths()) <= 2
+        crash_in_planning(fleet, fleet.fed_run("bad", DEADLY), "late")
+        assert fleet.logged("doomed") <= 2
 
 
 def test_a_finished_run_that_crashes_whoever_delivers_it_is_held_back_until_a_resume(tmp_path, cache):

@@ -4,6 +4,7 @@
 // exists, and says how to die:
 //
 //   abort     by abort()
+//   late      by abort() after 5 s, in which the others get there too; it says "doomed" at once
 //   overflow  by overflowing the thread's stack
 //   kernel    by SIGKILL after taking 300 MB; the test then raises the kernel's count of kills for lack of memory
 //   oomd      by SIGKILL after taking 1,100 MB, as from a killer in user space
@@ -49,6 +50,7 @@ static void trip(void) {
   if (armed < 0) return;
   read(armed, how, sizeof how - 1);
   if (!strcmp(how, "abort")) abort();
+  if (!strcmp(how, "late")) write(2, "doomed\n", 7), sleep(5), abort();
   if (!strcmp(how, "overflow")) overflow(how);
   if (!strcmp(how, "oomd")) take(1100);
   if (!strcmp(how, "kernel")) take(300);
