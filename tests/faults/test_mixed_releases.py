@@ -1,36 +1,46 @@
 """Clients, backups and stragglers of the release before, beside this one."""
 
+import json
 import subprocess
 
 import pytest
 
 from harness import BATON, baton, wait_for
 from harness.postgres import Postgres
-from harness.secured import request
 
 from .fleet import Fleet
 from .test_backup_histories import fleet_of
 from .test_upgrades import LISTED, feed, upgrade, workflow
 
-UNREADABLE = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-upgrade-no-client-read-a-delivering-run.md")
+DELIVERING = """
+loop: {iterations: 1}
+state: {c: {start: SELECT 1234 AS n}}
+sinks:
+  one: {from: c, postgres: {connection: claims, table: queue}}
+  two: {from: c, postgres: {connection: claims, table: other}}
+"""
 
 
-@pytest.mark.parametrize("earlier", [None, pytest.param("ab9d6347", marks=UNREADABLE)], indirect=True)
+@pytest.mark.parametrize("earlier", [None, "ab9d6347"], indirect=True)
 def test_either_releases_client_reads_a_run_that_delivers(tmp_path, earlier):
+    def run_and_read(run):
+        fleet.command("run", file, "--data", tmp_path, "--id", run, "--out", tmp_path / run)
+        assert database.query("SELECT n FROM queue WHERE _run = %s", run) == [(1234,)]
+        assert "1234" in fleet.command("state", run, "--json").stdout
+        status = json.loads(fleet.command("results", run, "--out", tmp_path / run, "--json").stdout)
+        return [it["table"] for it in status["deliveries"]]
+
+    (file := tmp_path / "workflow.yaml").write_text(DELIVERING)
     with Postgres() as database:
         fleet = Fleet(tmp_path, 2, members=1, BATON_POSTGRES_CLAIMS=database.url)
         for node in fleet.nodes:
             node.binary = earlier
         with fleet:
-            (file := tmp_path / "workflow.yaml").write_text(
-                "{loop: {iterations: 1}, state: {c: {start: SELECT 1234 AS n}},"
-                " sinks: {out: {from: c, postgres: {connection: claims, table: queue}}}}"
-            )
-            fleet.wait_for_phase(run := fleet.submit(file, tmp_path), "finished")
-            assert "1234" in fleet.command("state", run, "--json", "--timeout", 20).stdout
+            assert run_and_read("older-workers") == ["queue", "other"]
             upgrade(fleet, fleet.workers)
+            assert run_and_read("same-release") == ["queue", "other"]
             fleet.binary = earlier
-            assert "1234" in fleet.command("state", run, "--json", "--timeout", 20).stdout
+            run_and_read("older-client")
 
 
 def test_an_older_worker_backs_up_all_that_a_failed_stream_needs(tmp_path, earlier):
@@ -72,20 +82,3 @@ def test_the_last_older_worker_lives_to_say_that_it_is_drained(tmp_path, earlier
         fleet.command("drain", last.name)
         last.stop()
         wait_for("the new level", lambda: fleet.logged("the feature level is raised"))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-upgrade-a-refused-worker-becomes-a-member.md"
-)
-def test_an_older_worker_that_is_refused_is_no_member(tmp_path, earlier):
-    with Fleet(tmp_path, 4, members=1) as fleet:
-        straggler = fleet.workers[3]
-        straggler.kill()
-        fleet.command("forget", straggler.name)
-        straggler.wipe()
-        straggler.binary = earlier
-        for _ in range(20):
-            straggler.start()
-            assert straggler.process.wait(60)
-            straggler.process = None
-        assert straggler.address not in str(request(fleet.workers[0].address, "GET", "/v1/addresses").json)

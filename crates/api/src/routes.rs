@@ -19,7 +19,6 @@ use baton_host::Shared;
 use baton_protocol::{
     Version,
     checkpoint::{Place, SinkBatch},
-    codec,
     explanation::Explanation,
     listing::RunQuery,
     orders::{CommandId, Quote},
@@ -335,7 +334,7 @@ async fn page(
     let page = query?.0.read(&worker, &id).await?;
     let copy = worker.copy_identity(!page.status.unconfirmed).await?;
     let state_bytes = page.versions.iter().flat_map(|saved| &saved.state).map(|table| table.arrow.len()).sum();
-    let encoded = baton_host::in_place(state_bytes, || codec::encode(&page));
+    let encoded = baton_host::in_place(state_bytes, || page.encode());
     Ok(([(header::CONTENT_TYPE, "application/x-postcard")], [(COPY_HEADER, copy)], encoded).into_response())
 }
 

@@ -36,6 +36,7 @@ pub mod ledger;
 pub mod listing;
 pub mod orders;
 pub mod origin;
+mod page_form;
 pub mod params;
 pub mod partial_partitions;
 pub mod pause;
