@@ -1,6 +1,6 @@
 # N: An older worker that is turned away has made itself a member
 
-**State:** open.
+**State:** fixed, unless the older worker has also enrolled.
 
 **Found by:** the second independent check of the core and the operator's tools.
 
@@ -9,9 +9,10 @@ machines, so streams waited.
 
 **Cause.** a42355aa lists itself in the catalog while it checks the feature level, and not after.
 
-**Fix.** None was built. Its entry is like that of a sound worker that died at once. To pass over entries without a level would also pass over a
-member whose emptied disk got the old release, which is a `forget` that nobody ordered.
+**Fix.** A worker writes its entry on the condition that the level is not a later release's (`Fleet::rewrite`). And a listed worker that does not
+answer, and has not enrolled, is listed as gone within seconds (`enrolment::withdraw`). A member whose emptied disk got the old release has enrolled, and stays one.
 
-**Test.** `tests/faults/test_mixed_releases.py::test_an_older_worker_that_is_refused_is_no_member`, a strict xfail.
+**Test.** `tests/faults/test_turned_away.py`.
 
-**Cost.** The status names the machines. Upgrade them, or stop and forget them.
+**Cost.** In one of 300 starts a42355aa also enrolled before it saw the level. Nothing tells that from a sound member that died at once, and no test can
+bring it about. The status names the machine: upgrade it, or stop and forget it.

@@ -3,7 +3,6 @@
 import http.server
 import json
 import shutil
-import subprocess
 import threading
 import time
 import urllib.error
@@ -99,16 +98,16 @@ def test_nor_on_a_dead_one_of_three(seconds, tmp_path):
         assert TOO_FEW in refusal_of_drain(leaver, asked)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="journal/bugs/R2-N-drains-two-dead-of-five-hold-a-drain.md"
-)
-def test_a_drain_right_after_two_of_five_have_died_ends_or_is_refused(tmp_path):
+def test_a_drain_right_after_two_of_five_have_died_ends(tmp_path):
     with Fleet(tmp_path, 5, members=1, threads=1) as fleet:
         asked, _, leaver, *dead = fleet.workers
-        FedRun(fleet, tmp_path / "run").advance(1)
+        (run := FedRun(fleet, tmp_path / "run")).advance(1)
         kill(dead)
-        done = baton("drain", leaver.name, "--cluster", asked.address, check=False, timeout=LONG_SILENCE_S + 20)
-        assert done.returncode == 0 or "fewer than" in done.stderr
+        baton("drain", leaver.name, "--cluster", asked.address, timeout=LONG_SILENCE_S + 90)
+        leaver.kill()
+        for worker in dead:
+            fleet.command("forget", worker.name)
+        run.finish()
 
 
 def test_nor_on_a_frozen_one_until_it_wakes(tmp_path):

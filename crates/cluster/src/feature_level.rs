@@ -23,6 +23,13 @@ pub const FEATURE_LEVEL: u16 = 13;
 const OLDEST_LEVEL: u16 = 11;
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
+/// Why this release cannot work in a cluster of this `level`.
+pub(crate) fn unfit_for(level: u16) -> String {
+    let advice =
+        if level > FEATURE_LEVEL { "upgrade this machine" } else { "upgrade the cluster one release at a time" };
+    format!("the cluster is at feature level {level}, and this release of Baton at {FEATURE_LEVEL}; {advice}")
+}
+
 impl Fleet {
     /// Whether the cluster has reached this `level`. Unlike [`Membership::feature_level`] it asks the catalog, so it is
     /// also right on a worker that has just started.
@@ -53,20 +60,19 @@ impl Membership {
 
     /// Follows the cluster's level, and raises it. Returns, with the reason, if this release cannot work at that level.
     pub async fn until_unfit(&self) -> String {
+        unfit_for(tokio::select! {
+            biased;
+            level = self.registry.fleet.later_level.wait(|level| *level) => level,
+            level = self.follow_level() => level,
+        })
+    }
+
+    async fn follow_level(&self) -> u16 {
         let mut watch = Watch::new(self.registry.catalog.clone(), Range::key(LEVEL));
         loop {
             match self.read_and_raise().await {
                 Ok(FEATURE_LEVEL) => while watch.changed().await.is_err() {},
-                Ok(level) if !(OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) => {
-                    let advice = if level > FEATURE_LEVEL {
-                        "upgrade this machine"
-                    } else {
-                        "upgrade the cluster one release at a time"
-                    };
-                    return format!(
-                        "the cluster is at feature level {level}, and this release of Baton at {FEATURE_LEVEL}; {advice}"
-                    );
-                }
+                Ok(level) if !(OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) => return level,
                 _ => sleep(LOOK_GAP).await,
             }
         }

@@ -24,9 +24,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     RollCall,
+    feature_level::{FEATURE_LEVEL, unfit_for},
     member_list::{MEMBERS, MemberList},
     message::{Reply, Request},
+    mirrors::layout::LEVEL,
     partial_partitions::PartialPartitions,
+    registry::parse,
     rpc::{self, Rpc},
     shared_reads::SharedReads,
 };
@@ -79,6 +82,8 @@ pub struct Fleet {
     /// Where the ticks and the back-off's clock begin.
     started: Instant,
     is_listed: Shared<bool>,
+    /// The cluster's feature level, if that has kept this worker from listing itself.
+    pub(crate) later_level: Shared<Option<u16>>,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
@@ -143,6 +148,7 @@ impl Fleet {
             host,
             partial_partitions: PartialPartitions::default(),
             is_listed: Shared::default(),
+            later_level: Shared::default(),
             is_draining: false.into(),
             is_stopping: false.into(),
             is_leaving: false.into(),
@@ -336,14 +342,24 @@ impl Fleet {
         self.rewrite(&member.name, entry).await
     }
 
+    /// Nothing is written once the cluster has a later release's level, or a worker that is turned away would count as a dead member.
     async fn rewrite(&self, name: &str, change: impl Fn(Option<Member>) -> Member) -> Result<(), Unavailable> {
         let key = member_key(name);
         loop {
-            let entry = self.catalog.get(&key).await?;
+            let mut found = self.catalog.read(&[Range::key(&key), Range::key(LEVEL)]).await?;
+            let (entry, level) = (found[0].pop(), found[1].pop());
+            if let Some(later) =
+                level.as_ref().and_then(|it| parse(LEVEL, &it.value).ok()).filter(|&it| it > FEATURE_LEVEL)
+            {
+                self.later_level.update(|level| *level = Some(later));
+                return Err(Unavailable(unfit_for(later)));
+            }
+            let conditions =
+                [(key.clone(), entry.as_ref().map(|it| it.revision)), (LEVEL.into(), level.map(|it| it.revision))];
             let member = change(entry.as_ref().and_then(|entry| serde_json::from_slice(&entry.value).ok()));
             let value = serde_json::to_vec(&member).expect("a member is plain data");
             if entry.as_ref().is_some_and(|entry| entry.value == value)
-                || self.catalog.swap(&key, entry.map(|entry| entry.revision), value.into()).await?.is_some()
+                || self.catalog.transact(&conditions, &[Write::put(&key, value, self.catalog.new_revision())]).await?
             {
                 break;
             }
@@ -543,7 +559,7 @@ impl Fleet {
         }
     }
 
-    async fn ping(&self, member: &Member) -> Result<Reply, NetError> {
+    pub(crate) async fn ping(&self, member: &Member) -> Result<Reply, NetError> {
         let reply = self.call(member, &Request::Ping).await;
         match reply {
             Ok(Reply::Alive { has_stalled_disk: true, .. }) => self.stalled_disks.lock().insert(member.name.clone()),

@@ -38,6 +38,28 @@ pub(crate) async fn enrol(catalog: &dyn Catalog, confirmer: &Confirmer, name: &s
     }
 }
 
+/// Lists this process as gone, unless its worker is enrolled or about to be. If it is running after all, it soon undoes that.
+pub(crate) async fn withdraw(fleet: &Fleet, process: &Member) -> Result<(), Unavailable> {
+    let keys = [enrolment(process).0, staged_key(&enrolment(process).0)];
+    loop {
+        let (look, [confirmed, staged]) = Look::with(&*fleet.catalog, keys.each_ref().map(|it| Range::key(it))).await?;
+        if !look.is_open() || look.state.control.confirmed().is_none() {
+            return Err(restarted());
+        } else if members(confirmed.iter().chain(&staged).map(|it| &it.value)).iter().any(|it| !it.gone) {
+            return Ok(());
+        }
+        let (listed, revision) = fleet.entry(process).await?;
+        let revisions = [&confirmed, &staged].map(|found| found.first().map(|it| it.revision));
+        let unchanged = Vec::from_iter(keys.iter().cloned().zip(revisions).chain([(GATE.into(), look.gate)]));
+        if listed.life != process.life
+            || listed.gone
+            || fleet.swap_entry(&Member { gone: true, ..listed }, revision, &unchanged).await?
+        {
+            return fleet.refresh().await.map(drop);
+        }
+    }
+}
+
 /// Takes an operator's word that a worker and its disk are gone for good. Gives whether the catalog is closed, in which case
 /// only a copy may know the name.
 pub(crate) async fn forget(

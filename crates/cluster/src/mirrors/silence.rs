@@ -2,6 +2,9 @@
 //!
 //! Each worker watches those after it by name, up to the first that answers. The timer decides only when that is tried. It is just
 //! as safe if the worker is alive, which then enrols again.
+//!
+//! One that falls silent before it has enrolled was never a member, and is listed as gone at once. Earlier releases list themselves
+//! even in a cluster that turns them away.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +17,10 @@ use baton_protocol::copies::{Member, WANTED_COPIES};
 use baton_store::LocalStores;
 use tokio::time::{Instant, sleep_until};
 
-use super::{confirm::Confirmer, enrolment::enrol};
+use super::{
+    confirm::Confirmer,
+    enrolment::{enrol, withdraw},
+};
 use crate::{
     fleet::Fleet,
     message::{Reply, Request},
@@ -27,7 +33,7 @@ pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(30);
 const MAX_WATCHED: usize = 32;
 
 pub(crate) async fn run(fleet: Arc<Fleet>, confirmer: Arc<Confirmer>) {
-    let (mut silent_since, mut unconfirmed) = (BTreeMap::new(), BTreeSet::new());
+    let (mut silent_since, mut unconfirmed, mut judged) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
     loop {
         sleep_until(fleet.tick(PAUSE)).await;
         let since = |member: Member| {
@@ -36,6 +42,12 @@ pub(crate) async fn run(fleet: Arc<Fleet>, confirmer: Arc<Confirmer>) {
             (process, (member, since))
         };
         silent_since = BTreeMap::from_iter(silent_successors(&fleet).await.into_iter().map(since));
+        judged.retain(|process| silent_since.contains_key(process));
+        for (process, (member, _)) in &silent_since {
+            if !judged.contains(process) && fleet.is_suspect(member) && withdraw(&fleet, member).await.is_ok() {
+                judged.insert(process.clone());
+            }
+        }
         let overdue = silent_since.values().filter(|(_, since)| since.elapsed() > LONG_SILENCE);
         let overdue = Vec::from_iter(overdue.map(|(member, _)| member));
         let _ = strike_off(&fleet, &confirmer, overdue, &mut unconfirmed).await;
@@ -81,13 +93,18 @@ async fn strike_off(
     Ok(())
 }
 
-/// A worker needs the roster's machines to return, and should find enough even if another has failed by then.
+/// A worker needs the roster's machines to return, and should find enough even if another has failed by then. One that
+/// drains counts until it is off the roster, which it cannot leave while the rest would need the silent ones.
 async fn can_spare(fleet: &Fleet) -> bool {
     let (members, mut machines) = (fleet.known(), BTreeSet::new());
-    let mut members = Vec::from_iter(members.iter().filter(|member| !member.has_left()));
-    members.sort_by_cached_key(|member| fleet.is_suspect(member));
+    let mut members = Vec::from_iter(members.iter().filter(|member| !member.has_left() || member.draining));
+    members.sort_by_cached_key(|member| (fleet.is_suspect(member), member.has_left()));
     for member in members {
-        if machines.len() < WANTED_COPIES && !machines.contains(&member.machine) && fleet.is_available(member).await {
+        if machines.len() < WANTED_COPIES
+            && !machines.contains(&member.machine)
+            && let Ok(Reply::Alive { draining: takes_no_work, idle: false, .. }) = fleet.ping(member).await
+            && (member.draining || !takes_no_work)
+        {
             machines.insert(&member.machine);
         }
     }
