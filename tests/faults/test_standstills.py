@@ -230,11 +230,11 @@ def test_a_loop_that_is_amended_more_often_than_it_iterates_ends_with_the_right_
 
 
 @contextlib.contextmanager
-def held_in_its_second_iteration(fleet, s3, proxy, iterations):
+def held_in_its_second_iteration(fleet, s3, proxy, iterations, until=""):
     """Gives a run with the tables `a` and `b`, and a function that amends one."""
     workflow = f"""
         inputs: {{claims: "days/{{iteration}}/claims/"}}
-        loop: {{iterations: {iterations}}}
+        loop: {{iterations: {iterations}, {until}}}
         state: {{a: {{start: SELECT 0 AS r}}, b: {{start: SELECT 0 AS r}}}}
         steps: {{seen: 'SELECT max(r) AS r, sum(cents) AS cents FROM a, claims'}}
         sinks: {{seen: {{from: seen}}}}"""
@@ -244,28 +244,38 @@ def held_in_its_second_iteration(fleet, s3, proxy, iterations):
         s3.client.put_object(Bucket=bucket, Key=f"days/{day}/claims/_SUCCESS", Body=b"")
     proxy.fault = lambda method, path: 500 if method == "GET" and "2/claims/3" in path and not healed.is_set() else None
     fleet.wait_for_version(run := submit(fleet, workflow, f"s3://{bucket}"), 1)
+
+    def amend(table, r, check=True):
+        return fleet.command("amend", run, given(fleet.folder, table, f"SELECT {r} AS r"), "--id", r, check=check)
+
     try:
-        yield (
-            run,
-            lambda table, r: fleet.command("amend", run, given(fleet.folder, table, f"SELECT {r} AS r"), "--id", r),
-        )
+        yield run, amend
     finally:
         healed.set()
 
 
-def test_every_correction_in_the_last_iteration_takes_effect(s3, proxy, readers):
-    with held_in_its_second_iteration(readers, s3, proxy, 2) as (run, amend):
+ends_there = pytest.mark.parametrize("end", [[2], [3, "until: SELECT $iteration >= 2"]], ids=["iterations", "until"])
+
+
+@ends_there
+def test_every_correction_in_the_last_iteration_takes_effect(end, s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, *end) as (run, amend):
         for rate in range(101, 106):
             amend("a", rate)
     assert column(readers, run, "seen", "r") == [0, 105]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-amendments-a-fourth-correction-was-lost.md")
-def test_the_last_iteration_does_not_begin_again_without_end(s3, proxy, readers):
-    with held_in_its_second_iteration(readers, s3, proxy, 2) as (run, amend):
-        for rate in range(101, 111):
-            amend("a", rate)
-        assert [it["version"] for it in answers(readers, "show", run)[0]["amendments"]] != [2] * 10
+@ends_there
+def test_the_last_iteration_does_not_begin_again_without_end(end, s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, *end) as (run, amend):
+        rates = itertools.count(101)
+        wait_for("a refusal", lambda: "`baton pause` it" in amend("a", next(rates), check=False).stderr)
+        made, refused = answers(readers, "show", run)[0]["amendments"], next(rates) - 1
+        assert len(made) >= 8 and {it["version"] for it in made} == {2} and int(made[-1]["id"]) == refused - 1
+        readers.command("pause", run)
+        amend("a", refused)
+        readers.command("resume", run)
+    assert column(readers, run, "seen", "r") == [0, refused]
 
 
 def test_show_finds_a_replacement_behind_an_amendment_of_another_table(s3, proxy, readers):

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_coordinator::amendments_of;
 use baton_protocol::{
     Digest,
-    amendments::{Amendment, Amendments, MAX_RECENT_AMENDMENTS},
+    amendments::{Amendment, Amendments, MAX_RECENT_AMENDMENTS, MOST_LAST_RESTARTS},
     checkpoint::{ID_RULE, is_valid_id},
     experiments::{Amend, Amended},
     record::RunRecord,
@@ -48,6 +48,7 @@ impl Worker {
         let has_batches = run.graph.inputs.iter().any(|input| input.is_stream_of_files());
         // A worker of an earlier release could give a later amendment an earlier version.
         let may_spare = parts.membership.feature_level() >= 13;
+        let (in_flight, has_until) = (run.graph.in_flight, run.graph.until.is_some());
         let mut seen = run.record;
         loop {
             let known = amendments_of(&parts.store, &seen).await.map_err(out_of_reach)?;
@@ -80,7 +81,12 @@ impl Worker {
                     return Err(Refusal::Invalid(format!("run {id} has ended; `baton fork --state` goes on from it")));
                 }
                 let is_under_way = may_spare && record.is_iterating(has_batches, parts.fleet.host.now_ms());
-                let version = record.version_to_amend(&known, table, run.graph.in_flight, is_under_way);
+                let Some(version) = record.version_to_amend(&known, table, in_flight, has_until, is_under_way) else {
+                    return Err(Refusal::Invalid(format!(
+                        "amendments of this table have restarted an iteration {MOST_LAST_RESTARTS} times, and run {id} may end with it; \
+                         wait until the run has saved that, or `baton pause` it first"
+                    )));
+                };
                 record.amendments = earlier.clone();
                 record.amendments.recent.push(Amendment { version, ..new.clone() });
                 Ok(())

@@ -17,6 +17,8 @@ pub const MAX_RECENT_AMENDMENTS: usize = 8;
 
 /// So many amendments of one table may have an iteration begin again. That leaves room to correct a mistake.
 const MOST_RESTARTS: usize = 3;
+/// The same where the version may be the run's last. It is more, as a further amendment can only be refused.
+pub const MOST_LAST_RESTARTS: usize = 8;
 
 /// All of a run's amendments. Each digest names an [irreplaceable](crate::checkpoint::FileName::irreplaceable) file of the run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,14 +58,23 @@ impl RunRecord {
     }
 
     /// The version for a new amendment of `table`, after `all` that the run has. If the next iteration `is_under_way`, and
-    /// has too often been begun again, it is the first version which that does not read, unless only that is beyond the run's end. It is
-    /// never before the table's last.
-    pub fn version_to_amend(&self, all: &[Amendment], table: usize, in_flight: u64, is_under_way: bool) -> Version {
+    /// has too often been begun again, it is the first version which that does not read, unless only that may be beyond the run's end. It is
+    /// never before the table's last. There is none if a version that may be the last has too often been amended.
+    pub fn version_to_amend(
+        &self,
+        all: &[Amendment],
+        table: usize,
+        in_flight: u64,
+        has_until: bool,
+        is_under_way: bool,
+    ) -> Option<Version> {
         let first = self.amendable_version(in_flight);
         let unread = all.iter().filter(|it| it.table == table && it.version >= first).map(|it| it.version);
         let next = self.reached_version() + 1 + in_flight;
-        let would_be_lost = (first..next).contains(&self.last_version());
-        let is_spared = is_under_way && unread.clone().count() >= MOST_RESTARTS && !would_be_lost;
-        unread.fold(if is_spared { next } else { first }, Version::max)
+        let would_be_lost = first < next && (has_until || first == self.last_version());
+        let restarts = if is_under_way { unread.clone().count() } else { 0 };
+        let is_spared = restarts >= MOST_RESTARTS && !would_be_lost;
+        let is_refused = restarts >= MOST_LAST_RESTARTS && would_be_lost;
+        (!is_refused).then(|| unread.fold(if is_spared { next } else { first }, Version::max))
     }
 }
