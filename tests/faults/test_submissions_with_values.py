@@ -14,6 +14,12 @@ def test_every_machine_gets_a_submission_with_partitions(tmp_path):
     with Fleet(tmp_path, 7, members=1, threads=1) as fleet:
         uid = fleet.wait_for_phase(fleet.submit(*workflow), "finished")["uid"]
         wait_for("all copies", lambda: all(find(worker.dir, f"**/*{uid}*") for worker in fleet.workers))
+        for worker in fleet.workers:
+            fleet.command("drain", worker.name)
+            worker.kill()
+            worker.start()
+            fleet.wait_until_ready()
+        wait_for("them again", lambda: all(find(worker.dir, f"**/*{uid}*") for worker in fleet.workers))
 
 
 ONLY_ON_DISKS = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-runs-a-submission-is-lost-with-all-disks.md")

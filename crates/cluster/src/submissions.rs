@@ -2,13 +2,14 @@
 //! record. A large one, or one with values of rows, is an
 //! [irreplaceable](baton_protocol::checkpoint::FileName::irreplaceable) file of its run.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use baton_catalog::{Range, Unavailable};
 use baton_protocol::{Digest, record::RunRecord};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::{FutureExt, future::select_ok};
+use parking_lot::Mutex;
 
 use crate::{
     pieces,
@@ -16,16 +17,20 @@ use crate::{
     room::Room,
 };
 
+const REMEMBERED_AS_LARGE: usize = 4096;
+
 /// The submissions, in their encoded form.
 pub struct SubmissionStore {
     registry: Arc<Registry>,
     store: Store,
     room: Arc<Room>,
+    /// Those that were found too large for every machine to have, so that they are not read again for that.
+    large: Mutex<BTreeSet<Digest>>,
 }
 
 impl SubmissionStore {
     pub(crate) fn new(registry: Arc<Registry>, store: Store, room: Arc<Room>) -> Self {
-        Self { registry, store, room }
+        Self { registry, store, room, large: Mutex::default() }
     }
 
     /// Gives what [`Registry::create`] is then to write to the catalog, which may be nothing.
@@ -47,6 +52,27 @@ impl SubmissionStore {
             return Err("too few workers: two machines must have a submission on disk before it is accepted".into());
         }
         Ok(bytes.clone())
+    }
+
+    /// This worker's part in keeping a small submission on every machine, given that it has the file.
+    pub(crate) async fn keep_everywhere(&self, record: &RunRecord, is_wanted: impl Future<Output = bool> + Send) {
+        let (run, file) = (&record.run, record.large_submission_file());
+        if !record.is_listed() || self.large.lock().contains(&file.digest) {
+            return;
+        }
+        let is_wanted = async {
+            let Ok(bytes) = self.store.get(run, file).await else { return false };
+            if bytes.len() <= MOST_SUBMISSION_BYTES {
+                return is_wanted.await;
+            }
+            let mut large = self.large.lock();
+            if large.len() == REMEMBERED_AS_LARGE {
+                large.clear();
+            }
+            large.insert(file.digest);
+            false
+        };
+        self.store.pass_on(run, file, &self.registry.fleet.me.machine, is_wanted.boxed().shared()).await;
     }
 
     /// The run's submission, or why it cannot be had.

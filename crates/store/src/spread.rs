@@ -141,7 +141,7 @@ impl Store {
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
     }
 
-    /// Offers a small file to a worker of every machine, in the background. Repair does not replace such copies.
+    /// Offers a small file to a worker of every machine, in the background. Only [`Store::pass_on`] replaces such copies.
     pub fn offer_to_all(&self, run: &RunKey, name: FileName, contents: Bytes) {
         let (store, run) = (self.clone(), run.clone());
         self.host.spawn(async move {
