@@ -11,6 +11,6 @@ member was stopped.
 
 **Fix.** After a failed step a launcher tries a write. While that fails for another cause than a lack of room, it gives no report, and counts as dead.
 
-**Test.** `tests/faults/test_failing_disks_of_nodes.py::test_two_members_rebuild_without_one_whose_disk_is_read_only`.
+**Test.** `tests/faults/test_failing_disks_of_nodes.py::test_two_members_rebuild_without_one_whose_disk_takes_no_writes`.
 
 **Cost.** Two syncs after each failed step.

@@ -24,6 +24,7 @@ use crate::{
 };
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 const ASKED_AT_ONCE: usize = 8;
 const MOST_NAMED: usize = 3;
 
@@ -55,7 +56,7 @@ impl Registry {
     }
 
     /// The entries of others that stay, one on each of enough machines. Each has just said so itself, as its entry may be
-    /// stale, or its process dead. It fails if enough might stay, but are silent.
+    /// stale, or its process dead. It fails if enough might stay, but are silent or cannot save.
     async fn find_staying(&self, except: &Member) -> Result<Option<Vec<Condition>>, Unavailable> {
         // A small fleet strikes no one off, however long the silence.
         let is_lost = |it: &Member| it.has_left() || self.fleet.silence_of(&it.name) > LONG_SILENCE;
@@ -63,12 +64,21 @@ impl Registry {
         let members = self.fleet.read_all().await?;
         let mut others = Vec::from_iter(members.iter().filter(|it| stays(it)).cloned());
         others.sort_by_cached_key(|_| self.fleet.host.runtime.random());
-        let ask =
-            async |other: Member| (timeout(ANSWER_TIMEOUT, self.ask_process(&other)).await.unwrap_or(Ok(None)), other);
+        let ask = async |other: Member| {
+            let process = timeout(ANSWER_TIMEOUT, self.ask_process(&other)).await.unwrap_or(Ok(None));
+            let can_save = matches!(process, Ok(Some(_)))
+                && matches!(
+                    timeout(DISK_TIMEOUT, self.fleet.call(&other, &Request::CanKeepFiles)).await,
+                    Ok(Ok(Reply::Yes))
+                );
+            (process, can_save, other)
+        };
         let mut answers = stream::iter(Vec::from_iter(others.into_iter().map(ask))).buffer_unordered(ASKED_AT_ONCE);
         let (mut machines, mut entries, mut silent) = (BTreeSet::new(), Vec::new(), BTreeMap::new());
-        while let Some((answer, other)) = answers.next().await {
+        let mut without_disk = BTreeSet::new();
+        while let Some((answer, can_save, other)) = answers.next().await {
             match answer {
+                Ok(Some(Member { draining: false, .. })) if !can_save => _ = without_disk.insert(other.name),
                 Ok(Some(Member { draining: false, .. })) if !machines.contains(&other.machine) => {
                     let (listed, revision) = self.fleet.entry(&other).await?;
                     if stays(&listed) && machines.insert(listed.machine) {
@@ -83,8 +93,14 @@ impl Registry {
             }
         }
         silent.retain(|machine, _| !machines.contains(machine));
-        if machines.len() + silent.len() < DURABLE_COPIES {
+        if machines.len() + silent.len() + without_disk.len() < DURABLE_COPIES {
             return Ok(None);
+        }
+        if let Some(other) = without_disk.first() {
+            return Err(Unavailable(format!(
+                "without {} there would be fewer than two machines that can save; the disk of {other} takes no files",
+                except.name
+            )));
         }
         let (name, silent) = (&except.name, Vec::from_iter(silent.into_values().take(MOST_NAMED)).join(", "));
         Err(Unavailable(format!(

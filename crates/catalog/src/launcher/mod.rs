@@ -14,6 +14,7 @@ mod hangs;
 mod import;
 mod membership;
 mod peers;
+mod presence;
 mod process;
 mod rejoin;
 mod release;
@@ -23,12 +24,7 @@ mod stamping;
 #[cfg(target_os = "linux")]
 mod watchdog;
 
-use std::{
-    net::SocketAddr,
-    sync::Arc,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{bail, ensure};
 use parking_lot::Mutex;
@@ -39,6 +35,7 @@ use self::{
     decide::{GIVE_UP_CRASHING_AFTER, Step, decide},
     disk::{Damage, Disk, Inspection},
     peers::Peers,
+    presence::Presence,
     process::{Etcd, Start},
     report::{Exit, Report, Stage, Vote},
 };
@@ -73,14 +70,14 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
         is_rebuilding: false,
         generation: Some(disk.generation()),
     }));
-    let is_absent = Arc::<AtomicBool>::default();
-    let (router, bound) = (peers.router(report.clone(), is_absent.clone()), listener.local_addr()?);
+    let presence = Arc::<Presence>::default();
+    let (router, bound) = (peers.router(report.clone(), presence.clone()), listener.local_addr()?);
     let mut launcher = Launcher {
         peers,
         bound,
         disk,
         report,
-        is_absent,
+        presence,
         most_present: 0,
         waiting_since: Instant::now(),
         failed_attempts: 0,
@@ -98,7 +95,7 @@ struct Launcher {
     bound: SocketAddr,
     disk: Disk,
     report: Arc<Mutex<Report>>,
-    is_absent: Arc<AtomicBool>,
+    presence: Arc<Presence>,
     /// The most members that have answered at once, since there last was a quorum or no majority.
     most_present: usize,
     waiting_since: Instant,
@@ -143,18 +140,17 @@ impl Launcher {
         }
     }
 
-    /// It can neither vote nor give up its data meanwhile. So the others must do without it, as if it were dead.
     async fn await_writable_disk(&mut self) {
         while let Err(error) = self.on_disk(Disk::probe).await
             && error.kind() != std::io::ErrorKind::StorageFull
         {
-            if !self.is_absent.swap(true, Relaxed) {
+            if !self.presence.refuses_writes.swap(true, Relaxed) {
                 tracing::warn!("etcd member stays away until its disk takes writes: {error}");
             }
             sleep(PROBE_WITHIN).await;
             self.waiting_since = Instant::now();
         }
-        self.is_absent.store(false, Relaxed);
+        self.presence.refuses_writes.store(false, Relaxed);
     }
 
     async fn give_up_data(&mut self, damage: Damage) {
@@ -345,7 +341,8 @@ impl Launcher {
     }
 
     async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Disk) -> T + Send + 'static) -> T {
-        on_disk(&self.disk, work).await
+        let presence = self.presence.clone();
+        on_disk(&self.disk, move |disk| presence.attend(|| work(disk))).await
     }
 }
 

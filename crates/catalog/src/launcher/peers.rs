@@ -1,10 +1,6 @@
 //! The members, their ports, and requests for their launchers' reports.
 
-use std::{
-    fmt::Display,
-    sync::Arc,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{fmt::Display, sync::Arc};
 
 use anyhow::{Context, ensure};
 use axum::{Json, Router, routing::get};
@@ -12,7 +8,7 @@ use baton_security::{Credentials, Files};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::report::Report;
+use super::{presence::Presence, report::Report};
 use crate::{
     Options,
     etcd::endpoint::Endpoint,
@@ -97,10 +93,10 @@ impl Peers {
     }
 
     /// Answers the other launchers. The list of members goes along, as counting majorities of two lists is unsound.
-    /// While it `is_absent`, they get no report.
-    pub fn router(&self, report: Arc<Mutex<Report>>, is_absent: Arc<AtomicBool>) -> Router {
+    /// While it is absent, they get no report.
+    pub fn router(&self, report: Arc<Mutex<Report>>, presence: Arc<Presence>) -> Router {
         let members = self.description();
-        let answer = async move || match is_absent.load(Relaxed) {
+        let answer = async move || match presence.is_absent() {
             true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
             false => Ok(Json((members, *report.lock()))),
         };
