@@ -8,8 +8,9 @@
 
 **Cause.** `save_failed_batches` does not remove its file if too few machines have taken it. That was read from the log and the code.
 
-**Fix.** None was tried.
+**Fix.** None. Repair spreads the file, so removing the coordinator's copy is not enough. And no holder may judge an irreplaceable file
+by the record alone, which names only some of them: a mistake there would lose data.
 
-**Test.** None: the seed, 710171, gives another history with each change of the code.
+**Test.** `tests/faults/test_failed_saves.py` is expected to fail.
 
 **Cost.** The file goes when its run is deleted.
