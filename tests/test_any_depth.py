@@ -109,7 +109,6 @@ def test_a_constant_is_exact_in_any_subquery(rows, condition):
     assert rows(f"SELECT count(*) AS v FROM t WHERE {condition}") == {"v": [1]}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md")
 @pytest.mark.parametrize(
     ("inner", "outer", "value"), [("(closed - opened) * 20", "extract(hour FROM v)", 30), ("floor(i)", "v / 2", 3.5)]
 )
@@ -208,3 +207,30 @@ def test_a_mean_of_decimals_is_rounded_as_their_quotient_is(rows, base, over):
     thirds = f"SELECT CAST({base} + least(value, 1) AS DECIMAL(20, 2)) AS v FROM range(3)"
     got = rows(f"SELECT DISTINCT avg(v) {over} AS a, -avg(-v) {over} AS b, sum(v) {over} / 3 AS c FROM ({thirds})")
     assert list(got.values()) == [[Decimal(f"{base}.666666666666666667")]] * 3
+
+
+@pytest.mark.parametrize("item", ["date_trunc('decade', DATE '2024-05-01')", "extract(century FROM DATE '2024-05-01')"])
+def test_an_unknown_unit_is_refused_also_for_a_constant(rows, item):
+    with pytest.raises(AssertionError, match="nothing was run"):
+        rows(f"SELECT {item} AS v FROM t")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md")
+def test_a_computed_duration_keeps_its_hours_as_state(rows):
+    state = {"kept": {"start": "SELECT (closed - opened) * 20 AS v FROM t WHERE id = 0"}}
+    assert rows("SELECT extract(hour FROM v) AS v FROM kept", state=state) == {"v": [30]}
+
+
+@pytest.mark.parametrize(
+    ("inner", "outer"), [("i", "[floor(v)][1]"), ("array_agg(floor(i) ORDER BY i)", "v[1]"), ("unnest([floor(i)])", "v")]
+)
+def test_a_rounded_item_of_a_list_is_not_divided_as_an_integer(rows, inner, outer):
+    assert rows(f"SELECT {outer} / 2 AS v FROM (SELECT {inner} AS v FROM t WHERE id = 0)") == {"v": [3.5]}
+
+
+@pytest.mark.parametrize(
+    "origin", ["'2024-01-01'", "TIMESTAMP '2024-01-01'", "DATE '2024-01-01'", "d", "'2024-01-01 05:00:00+00'"]
+)
+def test_the_origin_of_bins_is_read_on_the_columns_clock(rows, origin):
+    query = f"SELECT CAST(date_bin('1 day', {EVENING}, {origin}) AS TIMESTAMP) || '' AS v FROM t WHERE id = 0"
+    assert rows(query) == {"v": ["2024-11-03 00:00:00"]}

@@ -37,7 +37,6 @@ def test_the_padding_of_a_char_counts_as_in_postgresql(connected, database):
     assert rows(connected.cluster, *flow) == [(5,)] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-a-blank-char-equalled-nothing.md")
 def test_a_pattern_sees_the_padding_of_a_char(connected, database):
     database.query("CREATE TABLE padded AS SELECT 'P1'::char(4) AS policy")
     query = "SELECT count(*) AS n FROM t WHERE policy LIKE 'P1__'"
@@ -96,7 +95,6 @@ def test_only_a_constant_beside_a_char_loses_its_spaces(agrees, source):
     agrees(source)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R2-N-postgres-a-blank-char-equalled-nothing")
 @pytest.mark.parametrize(
     "source",
     [

@@ -323,7 +323,6 @@ def test_another_spelling_in_a_column_of_text_stops_the_run(connected, database,
     assert values(connected, "known", "SELECT n FROM u JOIN t ON v || '' = s", u=table("seen")) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R2-N-postgres-other-spellings-matched-nothing")
 def test_a_union_with_text_does_not_count_a_uuid_twice(connected, database):
     database.query(f"CREATE TABLE spelt AS SELECT '{UUID}'::uuid AS id, '{UUID.upper()}'::text AS s")
     steps = {"totals": "SELECT count(DISTINCT id) AS total FROM (SELECT id FROM t UNION ALL SELECT s FROM t)"}

@@ -115,6 +115,8 @@ pub struct ScopeColumn {
     pub stands_for: Option<Expr>,
     /// Set if its values come from an input column whose type is in doubt.
     pub doubt: Option<Arc<baton_types::Doubt>>,
+    /// What its type leaves open.
+    pub subtype: baton_types::Subtype,
 }
 
 /// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
@@ -137,7 +139,7 @@ pub trait PredicateParser: Debug + Send + Sync {
 impl ScopeColumn {
     /// A column of a query's `FROM`.
     pub fn new(table: Option<String>, name: String, data_type: DataType) -> Self {
-        Self { table, name, data_type, stands_for: None, doubt: None }
+        Self { table, name, data_type, stands_for: None, doubt: None, subtype: Default::default() }
     }
 
     /// The value of a fixed part of some predicates.
@@ -148,6 +150,7 @@ impl ScopeColumn {
             data_type: part.data_type.clone(),
             stands_for: Some(part),
             doubt: None,
+            subtype: Default::default(),
         }
     }
 }

@@ -95,6 +95,14 @@ pub struct InputFacts {
     pub model: Option<std::sync::Arc<baton_models::Forest>>,
 }
 
+impl InputFacts {
+    /// Of a table of which no more is known.
+    pub fn new(schema: SchemaRef, rows: u64) -> Self {
+        let (variety, ranges, sorted_columns, fingerprint, column_fingerprints, doubts, model) = Default::default();
+        Self { schema, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, doubts, model }
+    }
+}
+
 impl Workflow {
     /// Fails only if the text is no workflow at all. Other errors wait, to be reported together.
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {

@@ -15,7 +15,7 @@ use datafusion_sql::sqlparser::{
 
 use crate::{
     algebra::{Column, expr::cast},
-    doubts::{Tracker, is_char},
+    doubts::Tracker,
     lower,
     query::{
         Binder, Declarations, EXPANDED_BYTES, FunctionText, folded, parse_condition, path_of, quoted, separate_path,
@@ -124,8 +124,8 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let field = |column: &Column| Field::new(&*column.name, scope[column.id].data_type.clone(), true);
     let fields: Vec<_> = columns.iter().map(field).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
-    let has_chars = scope.iter().any(|column| is_char(&column.doubt));
-    let mut condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns, has_chars)?;
+    let subtypes = names.named.iter().map(|&id| scope[id].subtype).collect();
+    let mut condition = lower::expression(&Binder::default().expression(syntax, &schema, subtypes)?, schema, columns)?;
     condition.check_size()?;
     Tracker::check_predicate(&mut condition, scope)?;
     match &condition.data_type {

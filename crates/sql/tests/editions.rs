@@ -21,17 +21,7 @@ const COLUMNS: &str = "id Int64; h Int16; i Int32; n Int64; b UInt8; u UInt32; w
 fn goes_on(edition: u32, sections: &str) -> bool {
     let field = |(name, kind): (&str, &str)| Field::new(name, kind.parse().unwrap(), true);
     let fields = Vec::from_iter(COLUMNS.split("; ").filter_map(|column| column.split_once(' ')).map(field));
-    let facts = InputFacts {
-        model: None,
-        schema: Arc::new(Schema::new(fields)),
-        rows: 7,
-        variety: vec![],
-        ranges: vec![],
-        sorted_columns: vec![],
-        doubts: vec![],
-        column_fingerprints: vec![],
-        fingerprint: 0,
-    };
+    let facts = InputFacts::new(Arc::new(Schema::new(fields)), 7);
     let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 2}}\n{sections}")).unwrap();
     Edition(edition).admit_workflow(&workflow, &workflow.compile(&[facts]).expect(sections)).is_ok()
 }
@@ -67,6 +57,7 @@ fn ordinary_sql_goes_on() {
 fn ordinary_sql_over_decimals_goes_on() {
     let same = "coalesce(m, 0.00); m * 1.15; m > (SELECT max(m) * 0.5 FROM t); nullif(m, 0); m IN (0.50, 1.5); \
         (closed - opened) * 2; i * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3; \
+        date_bin('1 day', tz, '2024-01-01'); \
         (id, m) IN (SELECT id, max(m) FROM t GROUP BY id)";
     assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !goes_on(2, &selecting(item)))), [""; 0]);
 }
@@ -83,12 +74,26 @@ fn so_do_constants_that_leave_little_trace() {
     let functions = "functions: {money: {args: [p], sql: 'CAST(p AS DECIMAL(12, 2))'}}";
     for sections in [
         selecting("INTERVAL '90 days' * x"),
+        selecting("date_bin('1 day', opened AT TIME ZONE 'Asia/Tokyo', '2024-01-01')"),
         selecting("f > CAST(0.1 AS DECIMAL(38, 18))"),
         selecting("coalesce(opened AT TIME ZONE 'Asia/Tokyo', CAST((SELECT min(closed) FROM t) AS TIMESTAMPTZ))"),
         selecting("m IN (SELECT * REPLACE (n * 0.1 AS n) FROM (SELECT n FROM t))"),
         format!("{functions}\n{}", selecting("money(0.7 * 0.05)")),
     ] {
         assert_eq!([2, 3].map(|edition| goes_on(edition, &sections)), [false, true], "{sections}");
+    }
+}
+
+#[test]
+fn so_does_a_column_whose_making_counts() {
+    let steps = |item| {
+        format!("steps:\n  a: SELECT floor(n) AS w, (closed - opened) * 2 AS v FROM t\n  b: SELECT {item} AS x FROM a")
+    };
+    for item in ["w / 2", "date_part('hour', v)", "CAST(max(v) AS TEXT)"] {
+        assert_eq!([2, 3].map(|edition| goes_on(edition, &steps(item))), [false, true], "{item}");
+    }
+    for item in ["w % 2", "v > INTERVAL '1 day'", "date_part('epoch', v) / 60", "sum(v)"] {
+        assert!(goes_on(1, &steps(item)), "{item}");
     }
 }
 

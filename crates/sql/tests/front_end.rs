@@ -12,20 +12,7 @@ fn compile(sections: &str) -> Result<Graph, Vec<Diagnostic>> {
     let columns = [("id", DataType::Int64), ("amount", DataType::Int64), ("region", DataType::Utf8)];
     let schema = Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()));
     let workflow = Workflow::parse(&format!("{sections}\n{settings}\ninputs: {{claims: claims/}}\n"))?;
-    workflow.compile(&vec![
-        InputFacts {
-            model: None,
-            schema,
-            rows: 1000,
-            variety: vec![],
-            ranges: vec![],
-            sorted_columns: vec![],
-            doubts: vec![],
-            column_fingerprints: vec![],
-            fingerprint: 0
-        };
-        workflow.inputs().len()
-    ])
+    workflow.compile(&vec![InputFacts::new(schema, 1000); workflow.inputs().len()])
 }
 
 fn step(sql: &str) -> Result<Graph, Vec<Diagnostic>> {
@@ -145,13 +132,7 @@ fn a_chain_of_unions_is_one_node() {
 
 #[test]
 fn predicates_name_the_columns_of_their_scope() {
-    let column = |table: &str, name: &str| ScopeColumn {
-        stands_for: None,
-        doubt: None,
-        table: Some(table.into()),
-        name: name.into(),
-        data_type: DataType::Int64,
-    };
+    let column = |table: &str, name: &str| ScopeColumn::new(Some(table.into()), name.into(), DataType::Int64);
     let scope: Arc<[_]> = [column("a", "id"), column("b", "id"), column("b", "amount")].into();
     let is_null = |position| ExprKind::IsNull(Box::new(Expr::column(position, DataType::Int64)));
     assert_eq!(Predicates::default().parse("B.id IS NULL", &scope).unwrap().kind, is_null(1));

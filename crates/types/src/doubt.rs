@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// Between a [`Doubt::file`] and the run that has read it. A doubt is in messages, whose form is fixed.
 const OF_RUN: &str = "` of the run `";
+/// After the type in a [`Doubt::file`], if the column has other texts too.
+const MIXED: &str = " (here mixed with other texts)";
 
 /// Why a column's type is in doubt. That stops only a workflow whose answer the type could change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ pub enum Suspicion {
     Networks,
     /// The same for `macaddr`.
     Macs,
-    /// It has a database's `char(n)` without the padding. Trailing spaces do not count in what that is compared with.
+    /// It has a database's `char(n)` without the padding, or its `text`, which keeps its own. See [`crate::Subtype::named`].
     Padded,
 }
 
@@ -87,6 +89,16 @@ impl Doubt {
         self.file.contains(OF_RUN)
     }
 
+    /// The doubt about a column that has these values and other texts, as from a `UNION`.
+    pub fn mixed(&self) -> Self {
+        Self { file: format!("{}{MIXED}", self.file), ..self.clone() }
+    }
+
+    /// Whether it is about such a column.
+    pub fn is_mixed(&self) -> bool {
+        self.has_spellings() && self.file.ends_with(MIXED)
+    }
+
     /// Whether it comes from a database's type, and not from a guess.
     pub fn is_certain(&self) -> bool {
         matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Padded) || self.has_spellings()
@@ -100,7 +112,7 @@ impl Doubt {
     /// Whether the column has no such text, though the database may take it for one of its values.
     pub fn is_misspelt(&self, constant: &str) -> bool {
         let digits = constant.bytes().filter(u8::is_ascii_hexdigit).count();
-        if digits == 0 || !constant.chars().all(|it| it.is_ascii_hexdigit() || ".:/-{}".contains(it)) {
+        if !may_be_spelling(constant) {
             return false;
         }
         let has_groups = |separator: char, lengths: &[usize]| {
@@ -193,6 +205,12 @@ impl Doubt {
         };
         format!("beside the input's `path`, give {option}; or {text} if it is text")
     }
+}
+
+/// Whether the text has only the characters of a `uuid` or an address.
+pub fn may_be_spelling(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_hexdigit())
+        && text.chars().all(|it| it.is_ascii_hexdigit() || ".:/-{}".contains(it))
 }
 
 /// What a survey has seen of an undeclared column, beyond its type. Later batches and refreshes are held against it.

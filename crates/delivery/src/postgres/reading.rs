@@ -9,7 +9,7 @@ use arrow::{
 use async_trait::async_trait;
 use baton_frontend::{Decode, Readable, Reading};
 use baton_protocol::view::Refusal;
-use baton_types::{Comparison, Doubt, Suspicion};
+use baton_types::{Comparison, Doubt, Subtype, Suspicion};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -183,13 +183,19 @@ fn scale_of(data_type: &DataType) -> Option<i32> {
 fn doubt_about(column: &Row) -> Option<Doubt> {
     let [name, written, base] = [0, 3, 5].map(|place| column.get::<_, &str>(place));
     let (suspicion, refused) = columns::unlike_text(base).or(match column.get(8) {
-        own @ (None | Some(true)) if base == "bpchar" => Some((Suspicion::Padded, own.and(Some(Comparison::Order)))),
+        own @ (None | Some(true)) if matches!(base, "bpchar" | "text") => {
+            Some((Suspicion::Padded, own.and(Some(Comparison::Order))))
+        }
         Some(true) => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
         Some(false) => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
         None => None,
     })?;
     let collation = column.get::<_, Option<&str>>(7).map(|name| format!(" COLLATE \"{name}\"")).unwrap_or_default();
-    let file = format!("{written}{collation}");
+    let file = match (suspicion, base) {
+        (Suspicion::Padded, "bpchar") => Subtype::name_of_char((column.get::<_, i32>(6) - 4).try_into().ok()),
+        (Suspicion::Padded, _) => base.into(),
+        _ => written.into(),
+    } + &collation;
     Some(Doubt { column: name.into(), file, suspicion, refused, quoted: None })
 }
 

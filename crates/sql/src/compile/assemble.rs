@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Sink, StateTable};
+use baton_plan::{CarriedTable, ExprKind, Graph, Input, Node, NodeId, Sink, StateTable};
+use baton_types::Subtype;
 
 use super::{Compiler, Role, tables};
 use crate::{
@@ -71,7 +72,8 @@ impl Compiler<'_> {
 
     fn state_part(&mut self, position: usize) -> Option<StateTable> {
         let (name, table) = (&self.sections.tables[position].name.value, self.table(position));
-        let next = self.feedback(position, Role::Next, table.as_ref().map(|table| &table.schema));
+        let next =
+            self.feedback(position, Role::Next, table.as_ref().map(|table| (&table.schema, &table.subtypes[..])));
         let table = table?;
         Some(StateTable {
             name: name.to_string(),
@@ -83,7 +85,8 @@ impl Compiler<'_> {
 
     fn carried_part(&mut self, position: usize) -> Option<CarriedTable> {
         let (definition, table) = (&self.sections.tables[position], self.table(position));
-        let update = self.feedback(position, Role::Update, table.as_ref().map(|table| &table.schema));
+        let update =
+            self.feedback(position, Role::Update, table.as_ref().map(|table| (&table.schema, &table.subtypes[..])));
         let (name, table) = (&definition.name.value, table?);
         let key = tables::positions(&definition.key, name, &table.schema, &mut self.diagnostics);
         for (column, field) in
@@ -94,7 +97,8 @@ impl Compiler<'_> {
         }
         let is_whole = !key.is_empty() && key.len() == definition.key.len();
         let key_schema = table.schema.project(&key).ok().filter(|_| is_whole).map(Arc::new);
-        let delete = self.feedback(position, Role::Delete, key_schema.as_ref());
+        let subtypes = Vec::from_iter(key.iter().map(|&column| table.subtypes[column]));
+        let delete = self.feedback(position, Role::Delete, key_schema.as_ref().zip(Some(&subtypes[..])));
         Some(CarriedTable {
             name: name.to_string(),
             schema: table.schema.clone(),
@@ -106,13 +110,23 @@ impl Compiler<'_> {
     }
 
     /// The table's `next`, `update` or `delete`, if it has one. The outer `None` stands for an error.
-    fn feedback(&mut self, position: usize, role: Role, schema: Option<&SchemaRef>) -> Option<Option<NodeId>> {
+    fn feedback(
+        &mut self,
+        position: usize,
+        role: Role,
+        columns: Option<(&SchemaRef, &[Subtype])>,
+    ) -> Option<Option<NodeId>> {
         let definition = &self.sections.tables[position];
         let sql = if role == Role::Delete { &definition.delete } else { &definition.feedback };
         let Some(sql) = sql else { return Some(None) };
         let origin = role.origin(&definition.name.value);
         let query = self.parse(sql, &origin)?;
-        let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
+        let (mut lowered, (schema, subtypes)) = (self.lower(query, role, sql, &origin)?, columns?);
+        for ((value, own), column) in lowered.values.iter_mut().zip(lowered.subtypes).zip(subtypes) {
+            if column.is_char() && !own.is_char() && value.data_type == DataType::Utf8 {
+                value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
+            }
+        }
         let values = tables::conform(lowered.values, schema, role)
             .map_err(|sql_error| self.report(sql, &origin, [sql_error]))
             .ok()?;

@@ -7,10 +7,14 @@ use std::{
 
 use arrow::datatypes::{DataType, FieldRef};
 use baton_plan::{ExprKind, Graph, Relation, ScopeColumn};
-use baton_types::{Comparison, Doubt, QueryText, Suspicion};
+use baton_types::{Comparison, Doubt, QueryText, Subtype, Suspicion};
 
 use super::{Compiler, texts::constant_texts};
-use crate::{doubts::Tracker, file::Text, sql_error::SqlError};
+use crate::{
+    doubts::{Tracker, add_subtype, without_subtype},
+    file::Text,
+    sql_error::SqlError,
+};
 
 impl Compiler<'_> {
     pub(super) fn check_doubts(&mut self, graph: &mut Graph) {
@@ -29,7 +33,7 @@ impl Compiler<'_> {
             (accepted.texts, accepted.compared) = (texts[stream].clone(), std::mem::take(&mut compared[stream]));
         }
         let by_column = facts.iter().map(|input| {
-            let doubt = |name: &String| input.doubts.iter().find(|it| it.column == *name).cloned().map(Arc::new);
+            let doubt = |name: &String| input.doubts.iter().find(|it| it.column == *name).and_then(without_subtype);
             input.schema.fields().iter().map(|field| doubt(field.name())).collect()
         });
         for sink in &self.sections.sinks {
@@ -37,6 +41,13 @@ impl Compiler<'_> {
         }
         let mut tracker = Tracker::through(graph, &Vec::from_iter(by_column));
         graph.doubts = std::mem::take(&mut tracker.of_output);
+        let state = graph.state.iter().map(|it| (format!("state/{}", it.name), &*it.name));
+        let sinks = self.sections.sinks.iter().map(|it| (format!("sinks/{}", it.name.value), &*it.from.value));
+        for (output, table) in state.chain(sinks) {
+            let subtypes = self.tables[&self.positions[table]].iter().flat_map(|table| &table.subtypes);
+            let doubts = graph.doubts.get_mut(&output).into_iter().flatten();
+            doubts.zip(subtypes).for_each(|(doubt, subtype)| add_subtype(doubt, *subtype));
+        }
         let mut errors = tracker.errors();
         errors.extend(self.doubted_rules(graph));
         let inputs = self.sections.tables.iter().filter(|table| table.kind.is_input());
@@ -94,8 +105,15 @@ impl Compiler<'_> {
         }
     }
 
-    pub(super) fn has_chars(&self) -> bool {
-        self.doubts().any(|doubt| doubt.suspicion == Suspicion::Padded)
+    /// Those of an input's columns. Texts differ only if some input has a `char(n)`.
+    pub(super) fn subtypes_of(&self, input: &crate::InputFacts) -> Vec<Subtype> {
+        let named = |doubt: &Doubt| (doubt.suspicion == Suspicion::Padded).then(|| Subtype::named(&doubt.file));
+        let has_chars = self.doubts().filter_map(named).any(Subtype::is_char);
+        let of_column = |field: &FieldRef| {
+            let other = if has_chars && field.data_type().is_string() { Subtype::Varchar } else { Subtype::Plain };
+            input.doubts.iter().find(|it| it.column == *field.name()).and_then(named).unwrap_or(other)
+        };
+        input.schema.fields().iter().map(of_column).collect()
     }
 
     fn doubts(&self) -> impl Iterator<Item = &Doubt> {

@@ -5,6 +5,7 @@
 mod access;
 mod assemble;
 mod blank_rows;
+mod days;
 mod doubts;
 mod tables;
 mod texts;
@@ -15,7 +16,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use baton_models::{Forest, Unsettled};
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
 use baton_protocol::view::Diagnostic;
-use baton_types::in_plan;
+use baton_types::{Subtype, in_plan};
 
 use self::access::Role;
 use crate::{
@@ -39,6 +40,7 @@ pub fn compile(
     if let Some(graph) = graph.as_mut().filter(|_| compiler.diagnostics.is_empty()) {
         compiler.check_doubts(graph);
         graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut()).for_each(crate::doubts::drop_text_casts);
+        days::keep_days(graph);
     }
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
@@ -80,6 +82,7 @@ struct Table {
     schema: SchemaRef,
     /// The names of its columns as they were written, which may repeat.
     names: Vec<String>,
+    subtypes: Vec<Subtype>,
 }
 
 /// A query that is ready to be written into the graph.
@@ -87,6 +90,7 @@ struct Lowered {
     rel: Rel,
     values: Vec<Expr>,
     names: Vec<String>,
+    subtypes: Vec<Subtype>,
 }
 
 impl<'a> Compiler<'a> {
@@ -208,7 +212,7 @@ impl<'a> Compiler<'a> {
         let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(distinct_names(&names).iter().zip(types()));
-        Some(Table { node, newest: node, start: node, schema, names })
+        Some(Table { node, newest: node, start: node, schema, names, subtypes: self.subtypes_of(self.facts[ordinal]?) })
     }
 
     /// A step, or a table with a `start`.
@@ -216,7 +220,7 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, mut names } = self.lower(query, role, sql, &origin)?;
+        let Lowered { rel, mut values, mut names, subtypes } = self.lower(query, role, sql, &origin)?;
         if table.is_question {
             tables::fit_for_output(&mut names, &mut values);
         }
@@ -242,13 +246,21 @@ impl<'a> Compiler<'a> {
                     start,
                     schema,
                     names,
+                    subtypes,
                 }
             }
             Kind::Carried => {
                 let node = self.leaf(Relation::Carried(ordinal), position, &schema);
-                Table { node, newest: node, start, schema, names }
+                Table { node, newest: node, start, schema, names, subtypes }
             }
-            _ => Table { node: start, newest: start, start, schema: tables::schema(distinct.iter().zip(types)), names },
+            _ => Table {
+                node: start,
+                newest: start,
+                start,
+                schema: tables::schema(distinct.iter().zip(types)),
+                names,
+                subtypes,
+            },
         })
     }
 
@@ -260,6 +272,7 @@ impl<'a> Compiler<'a> {
             match self.read(mention, role) {
                 Ok(Some(table)) => {
                     binder.tables.insert(mention.name.clone(), table.schema.clone());
+                    binder.subtypes.insert(mention.name.clone(), table.subtypes.clone());
                     nodes.insert(mention.name.clone(), if role == Role::Next { table.newest } else { table.node });
                 }
                 Ok(None) => is_broken = true,
@@ -285,10 +298,10 @@ impl<'a> Compiler<'a> {
             return None;
         }
         self.begin(sql, origin.into());
-        let lowered = binder.query(query).and_then(|(plan, names)| {
-            let (rel, values) = lower::query(&plan, &|name| nodes.get(name).copied(), self.has_chars())
-                .map_err(|sql_error| vec![sql_error])?;
-            Ok(Lowered { rel, values, names })
+        let lowered = binder.query(query).and_then(|(plan, names, subtypes)| {
+            let (rel, values) =
+                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
+            Ok(Lowered { rel, values, names, subtypes })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }

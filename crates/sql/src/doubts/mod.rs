@@ -16,13 +16,12 @@ use baton_types::{Comparison, Doubt, Suspicion};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use self::padding::{as_text, unpad};
-pub use self::padding::{is_char, is_padded};
-use crate::{kernels::spelt_like, sql_error::SqlError};
+pub use self::padding::{add_subtype, without_subtype};
+use crate::{kernels::spelt_like, query::item_type, sql_error::SqlError};
 
-/// These give their first argument, or a tidier form of it, or one of their others.
-const KEEPING_FUNCTIONS: [&str; 10] =
-    ["nullif", "btrim", "ltrim", "rtrim", "lower", "upper", "replace", "regexp_replace", "translate", "make_array"];
+/// These give their first argument, or a tidier form of it.
+const TIDYING_FUNCTIONS: [&str; 8] =
+    ["btrim", "ltrim", "rtrim", "lower", "upper", "replace", "regexp_replace", "translate"];
 
 /// By column.
 pub type Doubts = Vec<Option<Arc<Doubt>>>;
@@ -36,6 +35,8 @@ pub struct Tracker {
     origin: Arc<str>,
     /// Whether some column may yet get a doubt.
     is_spreading: bool,
+    /// By node and column: whether it adds no doubt and no spelling to a mixture, as NULL does, or is still unseen.
+    is_neutral: Vec<Vec<bool>>,
     /// See [`Graph::doubts`].
     pub of_output: BTreeMap<String, Doubts>,
 }
@@ -47,16 +48,25 @@ impl Tracker {
         let mut known: Vec<Doubts> = nodes.iter().map(|node| vec![None; node.schema.fields().len()]).collect();
         // A doubt may come round the loop.
         let mut has_spread = true;
+        let mut is_neutral = Vec::from_iter(known.iter().map(|columns| vec![true; columns.len()]));
         loop {
-            let mut tracker = Self { is_spreading: std::mem::take(&mut has_spread), ..Self::default() };
+            let mut tracker = Self { is_spreading: std::mem::take(&mut has_spread), is_neutral, ..Self::default() };
             for (id, node) in nodes.iter_mut().enumerate() {
                 let doubts = match node.relation {
                     Relation::Input(input) => inputs[input].clone(),
                     Relation::State(at) | Relation::NewestState(at) => {
-                        any_of(&known, [state[at].start, state[at].next])
+                        tracker.any_of(&known, [state[at].start, state[at].next])
                     }
-                    Relation::Carried(at) => any_of(&known, carried[at].update.into_iter().chain([carried[at].start])),
+                    Relation::Carried(at) => {
+                        tracker.any_of(&known, carried[at].update.into_iter().chain([carried[at].start]))
+                    }
                     _ => tracker.node(node, &known),
+                };
+                tracker.is_neutral[id] = match &node.relation {
+                    Relation::Project(_, values) => {
+                        values.iter().map(|it| matches!(constant(it), [it] if !is_spelt(it))).collect()
+                    }
+                    _ => vec![false; known[id].len()],
                 };
                 for (known, doubt) in known[id].iter_mut().zip(doubts) {
                     if gravity(&doubt) > gravity(known) {
@@ -65,11 +75,12 @@ impl Tracker {
                 }
             }
             if tracker.is_spreading {
+                is_neutral = tracker.is_neutral;
                 continue;
             }
             for table in carried {
                 tracker.origin = nodes[table.start].origin.clone();
-                let doubts = any_of(&known, table.update.into_iter().chain([table.start]));
+                let doubts = tracker.any_of(&known, table.update.into_iter().chain([table.start]));
                 table.key.iter().for_each(|&key| tracker.note(&doubts[key], Comparison::Grouping));
             }
             for sink in &*sinks {
@@ -80,9 +91,11 @@ impl Tracker {
                 let doubts = doubts.filter(|doubt| !(sink.order_by.is_empty() && is_certain(doubt)));
                 doubts.for_each(|doubt| tracker.note(doubt, Comparison::Order));
             }
-            let state = state.iter().map(|it| (format!("state/{}", it.name), any_of(&known, [it.start, it.next])));
+            let state =
+                state.iter().map(|it| (format!("state/{}", it.name), tracker.any_of(&known, [it.start, it.next])));
             let sinks = sinks.iter().map(|it| (format!("sinks/{}", it.name), known[it.from].clone()));
-            return Self { of_output: state.chain(sinks).collect(), ..tracker };
+            let of_output = state.chain(sinks).collect();
+            return Self { of_output, ..tracker };
         }
     }
 
@@ -123,6 +136,16 @@ impl Tracker {
         self.refused.extend(doubt.map(|doubt| (self.origin.clone(), doubt, comparison)));
     }
 
+    /// The doubts of a table that has the rows of all these nodes.
+    fn any_of(&self, known: &[Doubts], nodes: impl IntoIterator<Item = NodeId>) -> Doubts {
+        let nodes = Vec::from_iter(nodes);
+        let of_column = |column: usize| {
+            let others = nodes.iter().filter(|&&node| !self.is_neutral[node][column]);
+            others.map(|&node| known[node][column].clone()).reduce(|one, other| merged(other, one))?
+        };
+        (0..known[nodes[0]].len()).map(of_column).collect()
+    }
+
     /// The doubts of the node's first columns.
     fn node(&mut self, node: &mut Node, known: &[Doubts]) -> Doubts {
         self.origin = node.origin.clone();
@@ -130,7 +153,7 @@ impl Tracker {
         let mut columns = Vec::from_iter(inputs.iter().flat_map(|&input| known[input].clone()));
         match &mut node.relation {
             Relation::Project(_, exprs) => return exprs.iter_mut().map(|expr| self.expr(expr, &columns)).collect(),
-            Relation::Union(_) => return any_of(known, inputs),
+            Relation::Union(_) => return self.any_of(known, inputs),
             Relation::Filter(_, condition) => _ = self.expr(condition, &columns),
             Relation::Join(left, right, join) => {
                 for (left_key, right_key) in &mut join.keys {
@@ -173,18 +196,34 @@ impl Tracker {
     fn aggregate(&mut self, call: &mut AggregateCall, columns: &Doubts) -> Option<Arc<Doubt>> {
         let doubt = self.exprs(&mut call.arguments, columns);
         if call.distinct {
+            call.arguments.iter_mut().for_each(|argument| self.check_mixture(argument, &doubt));
             self.note(&doubt, Comparison::Grouping);
         }
         if call.function.name() != "count" {
             self.note(&doubt, Comparison::Order);
         }
-        if is_char(&doubt) && matches!(call.function.name(), "min" | "max") { doubt } else { None }
+        doubt.filter(|it| it.has_spellings() && matches!(call.function.name(), "min" | "max"))
     }
 
     fn compared(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Comparison) -> Option<Arc<Doubt>> {
         let doubt = self.expr(expr, columns);
         self.note(&doubt, comparison);
+        if comparison <= Comparison::Equality {
+            self.check_mixture(expr, &doubt);
+        }
         doubt
+    }
+
+    /// How plain texts spell such values shows only in their rows, so they get a check.
+    fn check_rows(&self, texts: &mut Expr, doubt: &Doubt) {
+        if !self.is_spreading && texts.data_type == DataType::Utf8 {
+            *texts = spelt_like(doubt).apply(vec![texts.clone()]);
+        }
+    }
+
+    /// The same for a column that has both kinds, where it is compared. It may well be just passed on.
+    fn check_mixture(&self, values: &mut Expr, doubt: &Option<Arc<Doubt>>) {
+        doubt.iter().filter(|it| it.is_mixed()).for_each(|doubt| self.check_rows(values, doubt));
     }
 
     /// One side of a comparison. If it is cast, that may be for no other reason than the other side's type.
@@ -203,7 +242,6 @@ impl Tracker {
     }
 
     /// The two sides of a comparison. One host has different texts as an `inet` and as a `cidr`.
-    /// How a column of plain text spells such values shows only in its rows, so it gets a check.
     fn paired(
         &mut self,
         (left, one): (&mut Expr, Option<Arc<Doubt>>),
@@ -214,9 +252,7 @@ impl Tracker {
             [None, Some(doubt)] => Some((left, doubt)),
             _ => None,
         };
-        if let Some((text, doubt)) = plain.filter(|(text, _)| !self.is_spreading && text.data_type == DataType::Utf8) {
-            *text = spelt_like(doubt).apply(vec![text.clone()]);
-        }
+        plain.into_iter().for_each(|(texts, doubt)| self.check_rows(texts, doubt));
         let side = |suspicion| one.iter().chain(&other).find(|it| it.suspicion == suspicion);
         let network = side(Suspicion::Hosts).and(side(Suspicion::Networks));
         self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
@@ -236,6 +272,9 @@ impl Tracker {
         }
         let doubt = self.expr(expr, columns);
         self.check_spelling(&doubt, constants);
+        if constants.iter().any(is_spelt) {
+            self.check_mixture(expr, &doubt);
+        }
         if is_certain(&doubt) {
             self.note(&doubt, Comparison::Equality);
         }
@@ -248,22 +287,21 @@ impl Tracker {
     }
 
     fn exprs<'a>(&mut self, exprs: impl IntoIterator<Item = &'a mut Expr>, columns: &Doubts) -> Option<Arc<Doubt>> {
-        let others = exprs.into_iter().filter(|it| !matches!(constant(it), [value] if !is_padded(value)));
-        others.map(|expr| self.expr(expr, columns)).reduce(merged)?
+        let (others, constants): (Vec<_>, Vec<_>) = exprs.into_iter().partition(|it| constant(it).is_empty());
+        let doubt = others.into_iter().map(|expr| self.expr(expr, columns)).reduce(merged)??;
+        let mut texts = constants.iter().filter_map(|it| constant(it)[0].try_as_str()?);
+        if texts.any(|text| doubt.is_other_spelling(text)) { merged(Some(doubt), None) } else { Some(doubt) }
     }
 
     /// The doubt about the expression's values.
     fn expr(&mut self, expr: &mut Expr, columns: &Doubts) -> Option<Arc<Doubt>> {
-        if !self.is_spreading {
-            unpad(expr, columns);
-        }
         let is_text_cast = is_text_cast(expr);
         match &mut expr.kind {
             ExprKind::Column(column) => return columns[*column].clone(),
             // PostgreSQL's cast gives these the texts that they have here. It gives an `inet` a mask.
             ExprKind::Cast(value) if is_text_cast => {
                 let doubt = self.expr(value, columns);
-                return as_text(doubt)
+                return doubt
                     .filter(|it| !matches!(it.suspicion, Suspicion::Uuids | Suspicion::Networks | Suspicion::Macs));
             }
             ExprKind::Binary(Operator::StringConcat, left, right) => {
@@ -311,7 +349,7 @@ impl Tracker {
                 }
                 let doubt = match (function.name(), &arguments[..]) {
                     ("nullif", [_, other]) if !constant(other).is_empty() => doubts[0].clone(),
-                    _ => doubts.into_iter().map(as_text).max_by_key(gravity)?,
+                    _ => doubts.into_iter().max_by_key(gravity)?,
                 };
                 self.examine(doubt.clone());
                 if matches!(function.name(), "least" | "greatest" | "array_sort" | "array_min" | "array_max")
@@ -319,9 +357,12 @@ impl Tracker {
                 {
                     self.note(&doubt, Comparison::Order);
                 }
+                let name = function.name();
+                let gives_items =
+                    name.starts_with("array_") && name != "array_to_string" && item_type(&expr.data_type).is_string();
+                let keeps_values = gives_items || matches!(name, "nullif" | "make_array");
                 // What a function of texts makes of an address or a `uuid` is a text in the database too.
-                let is_text = |it: &Doubt| it.has_spellings() && !matches!(function.name(), "nullif" | "make_array");
-                return doubt.filter(|it| KEEPING_FUNCTIONS.contains(&function.name()) && !is_text(it));
+                return doubt.filter(|it| keeps_values || TIDYING_FUNCTIONS.contains(&name) && !it.has_spellings());
             }
             ExprKind::Rules(call) => {
                 let mut scope = call.scope.to_vec();
@@ -369,18 +410,17 @@ fn is_certain(doubt: &Option<Arc<Doubt>>) -> bool {
 }
 
 /// Of two doubts that meet in one column, the graver stays.
-fn gravity(doubt: &Option<Arc<Doubt>>) -> Option<Option<std::cmp::Reverse<Comparison>>> {
-    doubt.as_ref().map(|doubt| doubt.refused.map(std::cmp::Reverse))
+fn gravity(doubt: &Option<Arc<Doubt>>) -> Option<(Option<std::cmp::Reverse<Comparison>>, bool, bool)> {
+    doubt.as_ref().map(|it| (it.refused.map(std::cmp::Reverse), it.suspicion == Suspicion::Hosts, it.is_mixed()))
 }
 
-/// The doubt of a column that has values of both. It is a `char(n)` only if both are, so none has padding.
+/// The doubt of a column that has values of both.
 fn merged(one: Option<Arc<Doubt>>, other: Option<Arc<Doubt>>) -> Option<Arc<Doubt>> {
-    let [one, other] = if is_char(&one) && is_char(&other) { [one, other] } else { [one, other].map(as_text) };
-    std::cmp::max_by_key(one, other, gravity)
+    let are_alike = one.as_ref().map(|it| it.suspicion) == other.as_ref().map(|it| it.suspicion);
+    let graver = std::cmp::max_by_key(one, other, gravity)?;
+    Some(if are_alike || !graver.has_spellings() || graver.is_mixed() { graver } else { graver.mixed().into() })
 }
 
-fn any_of(known: &[Doubts], nodes: impl IntoIterator<Item = NodeId>) -> Doubts {
-    let graver = |(one, other)| merged(other, one);
-    let both = |one: Doubts, other: Doubts| one.into_iter().zip(other).map(graver).collect();
-    nodes.into_iter().map(|node| known[node].clone()).reduce(both).unwrap_or_default()
+fn is_spelt(constant: &ScalarValue) -> bool {
+    constant.try_as_str().flatten().is_some_and(baton_types::may_be_spelling)
 }

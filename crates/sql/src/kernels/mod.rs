@@ -27,9 +27,10 @@ pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
 pub use spellings::spelt_like;
-pub use texts::{has_own_text, to_text, to_text_inside};
+pub use texts::{has_own_text, padded, to_text, to_text_inside};
 pub use times::{
-    INTERVAL, SCALINGS, durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
+    INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, round_inside, round_timestamps,
+    scale_spans, seconds_of_intervals,
 };
 
 use crate::{algebra::expr::constant_of, types::type_name};

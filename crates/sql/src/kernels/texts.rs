@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, StringArray},
+    array::{ArrayRef, AsArray, LargeStringArray, StringArray},
     compute::cast,
     datatypes::DataType,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY},
@@ -28,6 +28,15 @@ pub fn to_text() -> Kernel {
 /// The same for the leaves of lists, structs or maps that are texts in `wanted`.
 pub fn to_text_inside(wanted: &DataType) -> Kernel {
     Kernel::of_leaves("inner_text", wanted, |values, _| as_texts(values))
+}
+
+/// Texts with spaces after them, up to so many characters. Unlike `rpad`, it cuts none.
+pub fn padded(width: u32) -> Kernel {
+    Kernel::new(format!("padded[{width}]"), Some(DataType::Utf8), move |arguments| {
+        let pad = |text: &str| text.to_owned() + &" ".repeat((width as usize).saturating_sub(text.chars().count()));
+        let texts = cast(&arguments[0], &DataType::Utf8View)?;
+        Ok(cast(&LargeStringArray::from_iter(texts.as_string_view().iter().map(|it| it.map(pad))), &DataType::Utf8)?)
+    })
 }
 
 fn as_texts(values: &ArrayRef) -> datafusion_common::Result<ArrayRef> {

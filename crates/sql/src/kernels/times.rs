@@ -47,6 +47,24 @@ pub fn durations_as_intervals() -> Kernel {
     Kernel::new("to_interval", Some(INTERVAL), |arguments| Ok(Arc::new(intervals(&arguments[0])?)))
 }
 
+/// The same with these days, whatever is then left.
+pub fn durations_with_days() -> Kernel {
+    Kernel::new("with_days", Some(INTERVAL), |arguments| {
+        let days = arguments[1].as_primitive::<Int64Type>();
+        let split: IntervalMonthDayNanoArray = try_binary(&intervals(&arguments[0])?, days, |it, days| {
+            let moved = (i64::from(it.days) - days).mul_checked(NANOSECONDS_IN_DAY)?;
+            Ok(IntervalMonthDayNano::new(0, whole(days as f64)?, it.nanoseconds.add_checked(moved)?))
+        })?;
+        Ok(Arc::new(split))
+    })
+}
+
+pub fn days_of_intervals() -> Kernel {
+    Kernel::new("days", Some(DataType::Int64), |arguments| {
+        Ok(Arc::new(intervals(&arguments[0])?.unary::<_, Int64Type>(|it| it.days.into())))
+    })
+}
+
 /// `date_part('epoch', interval)`, in which a year has 365.25 days, and each further month 30.
 pub fn seconds_of_intervals() -> Kernel {
     Kernel::new("epoch", Some(DataType::Float64), |arguments| {

@@ -40,13 +40,8 @@ use crate::{
 type Result<T> = std::result::Result<T, SqlError>;
 
 /// The rows of `plan`, and the value of each of its columns. `node_of` finds a table in the graph.
-/// `has_chars` says whether some input has a `char(n)`.
-pub fn query(
-    plan: &LogicalPlan,
-    node_of: &dyn Fn(&str) -> Option<NodeId>,
-    has_chars: bool,
-) -> Result<(Rel, Vec<Expr>)> {
-    let lowered = Lowering { has_chars, ..Lowering::new(node_of) }.relation(plan)?;
+pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Result<(Rel, Vec<Expr>)> {
+    let lowered = Lowering::new(node_of).relation(plan)?;
     let values = lowered.scope.values();
     match lowered.rel.free.is_empty() {
         true => Ok((lowered.rel, values)),
@@ -55,14 +50,9 @@ pub fn query(
 }
 
 /// An expression without subqueries, in which the columns of `schema` stand for `columns`.
-pub fn expression(
-    expr: &datafusion_expr::Expr,
-    schema: DFSchemaRef,
-    columns: Vec<Column>,
-    has_chars: bool,
-) -> Result<Expr> {
+pub fn expression(expr: &datafusion_expr::Expr, schema: DFSchemaRef, columns: Vec<Column>) -> Result<Expr> {
     let lowered = Lowered::table(Rel::unit(), schema, columns);
-    Lowering { is_submission: false, has_chars, ..Lowering::new(&|_| None) }.site(&lowered).expr(expr)
+    Lowering { is_submission: false, ..Lowering::new(&|_| None) }.site(&lowered).expr(expr)
 }
 
 /// The lowering of one query.
@@ -74,8 +64,6 @@ struct Lowering<'a> {
     aliases: HashMap<String, String>,
     /// Whether to look for errors ahead of the rows. A predicate meets its rows at once.
     is_submission: bool,
-    /// Whether a text may be a `char(n)`, so that a cast to text changes how it compares.
-    has_chars: bool,
 }
 
 /// What an expression can name.
@@ -154,7 +142,7 @@ struct Site<'a, 'b> {
 
 impl<'b> Lowering<'b> {
     fn new(node_of: &'b dyn Fn(&str) -> Option<NodeId>) -> Self {
-        Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true, has_chars: false }
+        Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true }
     }
 
     /// A column for the result of `function`, which DataFusion calls `name`.

@@ -31,7 +31,6 @@ use crate::{
         fields::{ByName, renamed},
         instants::unwidened,
     },
-    doubts::is_padded,
     kernels,
     query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
@@ -67,10 +66,6 @@ impl Site<'_, '_> {
                     Operator::Or => self.guarded(&it.right, || not(is_true(left.clone())))?,
                     _ => self.expr(&it.right)?,
                 };
-                let (left, right) = match it.op.negate() {
-                    Some(_) => (self.side(&it.left, left), self.side(&it.right, right)),
-                    None => (left, right),
-                };
                 match it.op.negate().filter(|_| matches!(it.op, Operator::Eq | Operator::IsNotDistinctFrom)) {
                     // A subquery is joined in, but is no table. As a key, its error would make a failed row of its own.
                     Some(unequal) if is_of_subqueries(&it.left) || is_of_subqueries(&it.right) => {
@@ -90,9 +85,9 @@ impl Site<'_, '_> {
             IsNotFalse(value) => not(is_true(not(self.condition(value)?))),
             Negative(value) => negative(self.expr(value)?)?,
             Between(it) => {
-                let value = repeatable(self.compared_side(&it.expr)?, 2)?;
-                let above = compare(value.clone(), Operator::GtEq, self.compared_side(&it.low)?)?;
-                negate(it.negated, all(vec![above, compare(value, Operator::LtEq, self.compared_side(&it.high)?)?]))
+                let value = repeatable(self.expr(&it.expr)?, 2)?;
+                let above = compare(value.clone(), Operator::GtEq, self.expr(&it.low)?)?;
+                negate(it.negated, all(vec![above, compare(value, Operator::LtEq, self.expr(&it.high)?)?]))
             }
             Case(it) => self.case(it)?,
             // As for `TIMESTAMP`, DataFusion's planner has already made seconds of a `BIGINT` in a `CAST`.
@@ -126,8 +121,8 @@ impl Site<'_, '_> {
             Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
             InList(it) => {
-                let value = self.compared_side(&it.expr)?;
-                let list = it.list.iter().map(|item| self.compared_side(item)).collect::<Result<_>>()?;
+                let value = self.expr(&it.expr)?;
+                let list = self.exprs(&it.list)?;
                 negate(it.negated, in_list(value, list)?)
             }
             ScalarFunction(_) if let Some((cast, value)) = ToTimestamp::of(expr) => {
@@ -142,21 +137,6 @@ impl Site<'_, '_> {
             WindowFunction(call) => return Err(misplaced(call.fun.name())),
             other => return Err(SqlError::unsupported(&format!("`{other}` in this place"))),
         })
-    }
-
-    /// One side of a comparison. A computed constant is cast to text, since its spaces count even beside a `char(n)`.
-    fn side(&self, written: &df::Expr, value: Expr) -> Expr {
-        let is_computed = !matches!(written, df::Expr::Literal(..));
-        match &value.kind {
-            ExprKind::Literal(text) if self.lowering.has_chars && is_computed && is_padded(text) => {
-                Expr { kind: ExprKind::Cast(value.into()), data_type: DataType::Utf8 }
-            }
-            _ => value,
-        }
-    }
-
-    fn compared_side(&mut self, written: &df::Expr) -> Result<Expr> {
-        self.expr(written).map(|value| self.side(written, value))
     }
 
     pub(super) fn exprs(&mut self, exprs: &[df::Expr]) -> Result<Vec<Expr>> {
@@ -246,7 +226,7 @@ impl Site<'_, '_> {
         let is_open = |arms: &[(Expr, Expr)]| all(arms.iter().map(|(when, _)| not(is_true(when.clone()))).collect());
         for (when, then) in &written.when_then_expr {
             let when = match (&operand, self.guarded(when, || is_open(&arms))?) {
-                (Some(operand), value) => compare(operand.clone(), Operator::Eq, self.side(when, value))?,
+                (Some(operand), value) => compare(operand.clone(), Operator::Eq, value)?,
                 (None, condition) => cast(condition, &DataType::Boolean),
             };
             let then = self.guarded(then, || all(vec![is_open(&arms), when.clone()]))?;
@@ -315,9 +295,6 @@ impl Site<'_, '_> {
             return Ok(null(data_type));
         }
         let mut arguments = self.exprs(&call.args)?;
-        if let ("nullif", [_, other]) = (name, &mut arguments[..]) {
-            *other = self.side(&call.args[1], other.clone());
-        }
         // It takes any unit, but DataFusion casts every timestamp with a zone to nanoseconds for it.
         if name == "to_char"
             && let Some(own) = unwidened(&arguments[0])
@@ -336,7 +313,7 @@ impl Site<'_, '_> {
                     return Ok(kernels::seconds_of_intervals().apply(vec![span.clone()]));
                 }
                 // The minutes of a duration would be all its minutes.
-                DataType::Duration(_) if !is_epoch => *span = as_interval(span.clone()),
+                DataType::Duration(_) if !is_epoch => *span = as_interval(span.clone(), &[]),
                 _ => {}
             }
         }
@@ -363,7 +340,8 @@ impl Site<'_, '_> {
         for column in &call.scope {
             let mut scopes = [self.scope].into_iter().chain(self.lowering.outer.iter().rev());
             let Some(value) = scopes.find_map(|scope| scope.in_from(&column.source)) else { continue };
-            scope.push(ScopeColumn::new(column.table.clone(), column.name.clone(), value.data_type.clone()));
+            let plain = ScopeColumn::new(column.table.clone(), column.name.clone(), value.data_type.clone());
+            scope.push(ScopeColumn { subtype: column.subtype, ..plain });
             // A predicate takes a column without a type for the constant NULL, and so never reads it.
             arguments.push(Some(stored(value)));
         }

@@ -36,6 +36,11 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
         is_format.then(|| ScalarValue::from(""))
     };
     let of_types = takes_any.then(|| error_with(&format)).flatten();
+    // A unit that is not known fails for any time, so a constant one is tried like a column.
+    let unit = |it: &Expr| known_value(it).filter(|_| std::ptr::eq(it, &arguments[0]));
+    let has_unit = matches!(function.name(), "date_part" | "date_trunc")
+        && arguments.first().and_then(unit).is_some_and(|it| !it.is_null());
+    let of_types = of_types.or_else(|| has_unit.then(|| error_with(&unit))?);
     let of_values = || {
         // A call of constants has a value, which may be an error.
         arguments.iter().any(|it| is_column(it) || constant_of(it).is_none()).then_some(())?;

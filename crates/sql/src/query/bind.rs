@@ -3,8 +3,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
+use baton_types::Subtype;
 use datafusion_common::{
-    DFSchema, Result, TableReference,
+    DFSchema, DFSchemaRef, Result, TableReference,
     config::ConfigOptions,
     plan_datafusion_err,
     tree_node::{Transformed, TreeNode, TreeNodeRecursion},
@@ -44,6 +45,8 @@ use crate::sql_error::{Place, SqlError};
 #[derive(Default)]
 pub struct Binder {
     pub tables: HashMap<String, SchemaRef>,
+    /// By table and column.
+    pub subtypes: HashMap<String, Vec<Subtype>>,
     /// Each one's position in the state, and the type of its weights.
     pub rule_sets: HashMap<String, (usize, DataType)>,
     pub models: HashMap<String, Arc<baton_models::Forest>>,
@@ -52,8 +55,8 @@ pub struct Binder {
 }
 
 impl Binder {
-    /// The plan, and the names of its columns as they were written.
-    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>), Vec<SqlError>> {
+    /// The plan, the names of its columns as they were written, and their subtypes.
+    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>, Vec<Subtype>), Vec<SqlError>> {
         self.own_functions = bind_models(&mut query.syntax, &self.models)?;
         let resolved = resolve(&mut query.syntax, &self.tables)?;
         rewrite(&mut query.syntax);
@@ -62,21 +65,28 @@ impl Binder {
             self.own_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
         self.relation_planners.push(Arc::new(Relations));
-        Ok((self.plan(query)?, resolved.names))
+        self.plan(query).map(|(plan, subtypes)| (plan, resolved.names, subtypes))
     }
 
-    fn plan(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
+    fn plan(&self, query: Query) -> Result<(LogicalPlan, Vec<Subtype>), Vec<SqlError>> {
         let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
         let plan = plan.map_err(|errors| errors.iter().map(SqlError::from).collect::<Vec<_>>())?;
-        coerce(plan.clone()).map_err(|error| {
+        let typed = typing::in_plan(plan.clone(), &self.subtypes);
+        typed.and_then(|(plan, subtypes)| Ok((coerce(plan)?, subtypes))).map_err(|error| {
             let sql_error = SqlError::from(error);
             vec![SqlError { place: place_of_type_error(&plan).unwrap_or(sql_error.place), ..sql_error }]
         })
     }
 
-    pub fn expression(&self, syntax: ast::Expr, schema: &DFSchema) -> Result<Expr, SqlError> {
-        let expr = SqlToRel::new(self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
-        let expr = typing::in_expression(expr, schema)?;
+    pub fn expression(
+        mut self,
+        syntax: ast::Expr,
+        schema: &DFSchemaRef,
+        subtypes: Vec<Subtype>,
+    ) -> Result<Expr, SqlError> {
+        self.subtypes.insert(String::new(), subtypes.clone());
+        let expr = SqlToRel::new(&self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
+        let expr = typing::in_predicate(expr, schema, subtypes)?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
         let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?.transform_up(keep_digits)?.data)?;
         Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
@@ -118,7 +128,7 @@ pub(super) fn restate_operator(
 
 fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
     let analyze = |plan| TypeCoercion::new().analyze(plan, &REGISTRY.options);
-    let plan = analyze(restate(typing::in_plan(plan)?, prepare)?)?;
+    let plan = analyze(restate(plan, prepare)?)?;
     let mut plan = time_units::in_plan(restate(plan, |expr, _| expr.transform_up(keep_digits))?)?;
     // Each further round takes some outer references out of nanoseconds or into a zone, so there are only a few.
     while plan.transformed {
@@ -165,7 +175,7 @@ impl ContextProvider for Binder {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(WrittenTypes))
+        Some(Arc::new(WrittenTypes { has_chars: self.subtypes.values().flatten().any(|it| it.is_char()) }))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

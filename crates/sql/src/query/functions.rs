@@ -136,7 +136,7 @@ pub fn rule_function_named(name: &str) -> Option<RuleFunction> {
 }
 
 /// `rule_score` or `rules_hit` of one rule set. To DataFusion it has no arguments; lowering adds those of `scope`.
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RuleSetFunction {
     /// The whole call, as in `rule_score(rules)`, with a mark.
     pub name: String,

@@ -45,6 +45,7 @@ pub use rewrite::written_interval;
 pub use rounding::is_rounding;
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;
+pub use typing::item_type;
 pub use written_types::is_written_in_full;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};

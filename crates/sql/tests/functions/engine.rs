@@ -55,20 +55,7 @@ impl Query {
         let schema = Arc::new(Schema::new(kinds.iter().enumerate().map(field).collect::<Vec<_>>()));
         let steps = format!("steps:\n  s: |\n    SELECT {expression} AS v FROM t\n");
         let workflow = Workflow::parse(&format!("inputs: {{t: t/}}\nloop: {{iterations: 1}}\n{steps}")).unwrap();
-        workflow
-            .compile(&[InputFacts {
-                model: None,
-                schema,
-                rows: 1,
-                variety: vec![],
-                ranges: vec![],
-                sorted_columns: vec![],
-                doubts: vec![],
-                column_fingerprints: vec![],
-                fingerprint: 0,
-            }])
-            .ok()
-            .map(Self)
+        workflow.compile(&[InputFacts::new(schema, 1)]).ok().map(Self)
     }
 
     /// What one row gives, on which both kinds of kernel must agree. An `Err` is a defect of the engine.

@@ -62,6 +62,7 @@ pub struct RuleColumn {
     pub table: Option<String>,
     pub name: String,
     pub source: datafusion_common::Column,
+    pub subtype: baton_types::Subtype,
 }
 
 /// Rewrites `query`, which reads `tables`.

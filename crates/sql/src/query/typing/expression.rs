@@ -226,6 +226,15 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
                 return Ok(Some(DataType::Decimal128(digits, places.clamp(0, own.into()) as i8)));
             }
         }
+        // Coercion would read the origin in UTC.
+        (Expr::ScalarFunction(call), [_, time, origin]) if call.name() == "date_bin" => {
+            if let DataType::Timestamp(unit, zone) = &time.data_type
+                && zone.as_deref().is_some_and(|it| it != "UTC")
+                && matches!(origin.data_type, DataType::Utf8 | DataType::Date32 | DataType::Timestamp(_, None))
+            {
+                origin.cast(DataType::Timestamp(TimeUnit::Microsecond.max(*unit), zone.clone()));
+            }
+        }
         (Expr::ScalarFunction(call), [value, model]) if call.name().ends_with("cast_to_type") => {
             round_for_cast(value, &model.data_type);
         }

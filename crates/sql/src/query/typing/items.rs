@@ -94,7 +94,7 @@ fn change_items(query: LogicalPlan, column: usize, change: &mut Change) -> Resul
     }))
 }
 
-fn change_item(query: LogicalPlan, column: usize, change: &mut Change) -> Result<Transformed<LogicalPlan>> {
+pub fn change_item(query: LogicalPlan, column: usize, change: &mut Change) -> Result<Transformed<LogicalPlan>> {
     let (mut items, input) = select_list(&query.clone().into());
     let Some(item) = change(items[column].clone().unalias_nested().data, input.schema())? else {
         return Ok(Transformed::no(query));

@@ -1,0 +1,231 @@
+//! PostgreSQL's `char(n)`, whose trailing spaces count only for patterns.
+//!
+//! It is held without them. So a text loses its own wherever PostgreSQL would make a `char` of it, and then comparisons,
+//! joins and groups all agree. A pattern is shown the value with its padding.
+
+use std::sync::Arc;
+
+use baton_types::Subtype;
+use datafusion_common::{
+    DFSchema, Result,
+    tree_node::{Transformed, TreeNode},
+};
+use datafusion_expr::{
+    BinaryExpr, Case, Cast, Expr, ExprSchemable, Like, LogicalPlan, Operator, TryCast,
+    expr::{InSubquery, SetComparison},
+    lit,
+};
+use datafusion_functions::string::rtrim;
+
+use super::{
+    UNTYPED,
+    items::change_item,
+    subtypes::{Context, common, kept_argument},
+};
+use crate::{
+    kernels,
+    query::{
+        time_units::is_comparison,
+        written_types::{CHAR, VARCHAR},
+    },
+    sql_error::refusal,
+};
+
+/// These give one of their arguments, or a list of them.
+const CHOICES: [&str; 5] = ["coalesce", "nvl", "least", "greatest", "make_array"];
+
+pub fn in_expression(expr: Expr, context: &Context) -> Result<Expr> {
+    let down = |mut part| show_padding(&mut part, context).map(|()| Transformed::yes(part));
+    let up = |mut part| convert_operands(&mut part, context).map(|()| Transformed::yes(part));
+    Ok(expr.transform_down_up(down, up)?.data)
+}
+
+/// Makes a `char` of one column of a query.
+pub fn trim_column(query: &mut Arc<LogicalPlan>, column: usize) -> Result<()> {
+    let mut change = |mut item, schema: &Arc<DFSchema>| {
+        trim(&mut item, schema);
+        Ok(Some(item))
+    };
+    *query = change_item(LogicalPlan::clone(query), column, &mut change)?.data.into();
+    Ok(())
+}
+
+pub fn subtype_of(expr: &Expr, context: &Context) -> Subtype {
+    let of = |value| subtype_of(value, context);
+    let of_choice = |values: Vec<_>| common(values.into_iter().filter(|it: &&Expr| !is_null(it)).map(of));
+    // PostgreSQL has no functions and operators for `varchar`, and takes those for `text`.
+    let of_operand = |value| Some(of(value)).filter(|it| it.is_char()).unwrap_or_default();
+    match expr {
+        _ if is_null(expr) || text_of(expr).is_some() => Subtype::Untyped,
+        Expr::Case(it) => {
+            of_choice(it.else_expr.iter().chain(it.when_then_expr.iter().map(|arm| &arm.1)).map(|it| &**it).collect())
+        }
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+            match &**field.name() {
+                CHAR => Some(of(value)).filter(|it| it.is_char()).unwrap_or(Subtype::Varchar),
+                VARCHAR => Subtype::Varchar,
+                _ => Subtype::Plain,
+            }
+        }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            (UNTYPED | "array_element", [value, ..]) => of(value),
+            ("nullif", [value, other]) if becomes_char(of(value), of(other)) => Subtype::Char(None),
+            ("nullif", [value, _]) => of_operand(value),
+            (name, values) if CHOICES.contains(&name) => of_choice(values.iter().collect()),
+            _ => Subtype::Plain,
+        },
+        Expr::WindowFunction(call)
+            if let ("lag" | "lead", [value, _, default]) = (call.fun.name(), &call.params.args[..]) =>
+        {
+            of_choice(vec![value, default])
+        }
+        _ => match kept_argument(expr) {
+            Some(("min" | "max", value)) => of_operand(value),
+            Some((_, value)) => of(value),
+            None => context.of_leaf(expr),
+        },
+    }
+}
+
+/// Trims the operands of one part that become a `char`.
+fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
+    if subtype_of(part, context).is_char() {
+        let others = choices(part).into_iter().filter(|value| !subtype_of(value, context).is_char());
+        others.for_each(|value| trim(value, context.schema));
+    }
+    match part {
+        Expr::BinaryExpr(it) if is_comparison(it.op) => compare(&mut it.left, [&mut *it.right], context),
+        Expr::Between(it) => compare(&mut it.expr, [&mut *it.low, &mut *it.high], context),
+        Expr::InList(it) => compare(&mut it.expr, &mut it.list, context),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            compare(value, when_then_expr.iter_mut().map(|arm| &mut *arm.0), context);
+        }
+        Expr::ScalarFunction(call) => {
+            if let ("nullif" | "array_has" | "array_position", [value, other, ..]) =
+                (call.func.name(), &mut call.args[..])
+            {
+                compare(value, [other], context);
+            }
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let items = context.of_subquery(&subquery.subquery);
+            for (column, (value, item)) in fields(expr).iter_mut().zip(items).enumerate() {
+                let own = subtype_of(value, context);
+                if becomes_char(own, item) {
+                    trim(value, context.schema);
+                } else if becomes_char(item, own) {
+                    trim_column(&mut subquery.subquery, column)?;
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn compare<'a>(value: &mut Expr, others: impl IntoIterator<Item = &'a mut Expr>, context: &Context) {
+    let mut others = Vec::from_iter(others.into_iter().map(fields));
+    for (place, value) in fields(value).iter_mut().enumerate() {
+        let (own, mut meets_char) = (subtype_of(value, context), false);
+        for other in others.iter_mut().filter_map(|row| row.get_mut(place)) {
+            let subtype = subtype_of(other, context);
+            meets_char |= becomes_char(own, subtype);
+            if becomes_char(subtype, own) {
+                trim(other, context.schema);
+            }
+        }
+        if meets_char {
+            trim(value, context.schema);
+        }
+    }
+}
+
+/// Whether a value does where it is compared with the `other`. Beside a `text`, it is the `char` that is converted.
+fn becomes_char(own: Subtype, other: Subtype) -> bool {
+    other.is_char() && matches!(own, Subtype::Untyped | Subtype::Varchar)
+}
+
+fn trim(value: &mut Expr, schema: &DFSchema) {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == UNTYPED => trim(&mut call.args[0], schema),
+        _ if let Some(text) = text_of(value) => *value = lit(text.trim_end_matches(' ')),
+        _ if value.get_type(schema).is_ok_and(|it| it.is_string()) => {
+            *value = rtrim().call(vec![std::mem::take(value)])
+        }
+        _ => {}
+    }
+}
+
+/// Gives a `char` its padding back, if the part matches it with a pattern that could tell.
+fn show_padding(part: &mut Expr, context: &Context) -> Result<()> {
+    use Operator::*;
+    // No trailing space can be part of what such a pattern needs, and it takes any that follow.
+    let is_open = |like: &str| like.ends_with('%') && !like.trim_end_matches('%').ends_with([' ', '_', '\\']);
+    let is_simple = |regex: &str| {
+        regex.chars().all(|it| it.is_alphanumeric() || "^()|[]-+*?{},%".contains(it)) && !regex.contains("[^")
+    };
+    let (is_blind, value) = match part {
+        Expr::Like(Like { expr, pattern, escape_char, .. }) => {
+            let is_open = |it: &str| is_open(&it.replace(escape_char.unwrap_or('\\'), "\\"));
+            (text_of(pattern).is_some_and(is_open), expr)
+        }
+        Expr::SimilarTo(Like { expr, pattern, escape_char, .. }) => {
+            let is_blind = |it: &str| escape_char.is_none() && is_simple(it) && is_open(it) && !it.contains('|');
+            (text_of(pattern).is_some_and(is_blind), expr)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => (text_of(right).is_some_and(is_open), left),
+            RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => (text_of(right).is_some_and(is_simple), left),
+            _ => return Ok(()),
+        },
+        _ => return Ok(()),
+    };
+    if is_blind { Ok(()) } else { pad(value, context) }
+}
+
+fn pad(value: &mut Expr, context: &Context) -> Result<()> {
+    match subtype_of(value, context) {
+        Subtype::Char(Some(width)) => *value = kernels::padded(width).call(vec![std::mem::take(value)]),
+        Subtype::Char(None) if choices(value).is_empty() => {
+            return Err(refusal(
+                "PostgreSQL would match this pattern with the padding of a `char`, whose width is not known here",
+                "write CAST(value AS TEXT) to match it without its padding",
+            ));
+        }
+        Subtype::Char(None) => return choices(value).into_iter().try_for_each(|choice| pad(choice, context)),
+        _ => {}
+    }
+    Ok(())
+}
+
+/// The values of which a part gives one.
+fn choices(part: &mut Expr) -> Vec<&mut Expr> {
+    match part {
+        Expr::Case(it) => {
+            it.when_then_expr.iter_mut().map(|arm| &mut *arm.1).chain(it.else_expr.as_deref_mut()).collect()
+        }
+        Expr::ScalarFunction(call) if CHOICES.contains(&call.name()) => call.args.iter_mut().collect(),
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            call.params.args.iter_mut().step_by(2).collect()
+        }
+        _ => vec![],
+    }
+}
+
+/// Those of a row. Any other value is its own only field.
+fn fields(value: &mut Expr) -> &mut [Expr] {
+    let is_row = matches!(value, Expr::ScalarFunction(call) if call.name() == "struct");
+    match (value, is_row) {
+        (Expr::ScalarFunction(row), true) => &mut row.args,
+        (value, _) => std::slice::from_mut(value),
+    }
+}
+
+fn text_of(value: &Expr) -> Option<&str> {
+    value.as_literal()?.try_as_str()?
+}
+
+fn is_null(value: &Expr) -> bool {
+    value.as_literal().is_some_and(|it| it.is_null())
+}

@@ -1,0 +1,168 @@
+"""A value keeps its meaning in the columns of other queries. PostgreSQL gives the answers."""
+
+import pytest
+
+from harness.queries import rows, write
+
+from .test_captured import table
+from .test_postgres_values import UUID, connected, database  # noqa: F401
+
+# ruff: noqa: F811
+
+# Each gives `id` and `v` from the table `made`, which has both.
+PASSAGES = [
+    "SELECT * FROM made",
+    "SELECT id, v FROM made WHERE id < 9 ORDER BY v, id LIMIT 3",
+    "SELECT DISTINCT id, v FROM made",
+    "SELECT DISTINCT ON (id) id, v FROM made ORDER BY id",
+    "SELECT t.id, v FROM t LEFT JOIN made ON t.id = made.id * 2 AND made.id > 1",
+    "SELECT b.id, a.v FROM made a RIGHT JOIN made b ON a.id = b.id * 2 AND a.v <> b.v",
+    "SELECT id, v FROM made a WHERE id = 1 OR EXISTS (SELECT 1 FROM made WHERE id = a.id * 2)",
+    "SELECT id, (SELECT v FROM made WHERE made.id = t.id) AS v FROM t",
+    "SELECT id, (SELECT made.v FROM t WHERE t.id = made.id) AS v FROM made",
+    "SELECT id % 3 AS id, max(v) FILTER (WHERE id < 8) AS v FROM made GROUP BY 1",
+    "SELECT id, lag(v) OVER (ORDER BY id) AS v FROM made",
+    "SELECT id, min(v) OVER (ORDER BY id) AS v FROM made",
+    "SELECT row_number() OVER (ORDER BY id) AS id, v FROM made",
+    "SELECT id, CASE WHEN id > 1 THEN v END AS v FROM made",
+    "SELECT id, v FROM made UNION ALL SELECT -id, {other} FROM t",
+    "SELECT id, v FROM made INTERSECT SELECT id, v FROM made WHERE id > 1",
+]
+
+
+@pytest.fixture(scope="module")
+def legacy(connected, database):
+    database.query(
+        f"""CREATE DOMAIN code AS char(3);
+        CREATE TABLE legacy AS SELECT id, policy::code, hold::char(1), note::text, note::varchar(3) AS exported,
+            '2024-01-01'::timestamp AS opened, '2024-01-01'::timestamp + hours * INTERVAL '1 hour' AS closed,
+            '{UUID}'::uuid AS ref, CASE id WHEN 8 THEN '{UUID.upper()}' ELSE 'none' END AS typed
+        FROM (VALUES (1, 'P1', ' ', 'P1 ', 20), (2, 'P2', NULL, 'P1', 44), (4, 'P3', 'Y', NULL, 7),
+            (8, 'P11', 'N', ' ', 23)) v (id, policy, hold, note, hours)"""
+    )
+    return lambda query, **sections: write(connected.folder, {}, query, **{"inputs": {"t": table("legacy")}} | sections)
+
+
+@pytest.fixture
+def agrees(connected, database, legacy):
+    """Compares the rows of a query over these steps, which are also tried as a `WITH`."""
+
+    def check(query, **steps):
+        named = [f"{name} AS ({sql})" for name, sql in steps.items()]
+        wanted = sorted(database.query(f"WITH {', '.join(['t AS (TABLE legacy)', *named])} {query}"), key=str)
+        nested = [{"q": f"WITH {', '.join(named)} {query}"}] if steps else []
+        for written in [steps | {"q": query}, *nested]:
+            assert sorted(rows(connected.cluster, *legacy("", steps=written)), key=str) == wanted
+
+    return check
+
+
+@pytest.mark.parametrize("passage", PASSAGES)
+@pytest.mark.parametrize(
+    ("value", "other", "items"),
+    [
+        ("floor(id * 7)", "id", "v / 8 AS share"),
+        ("(closed - opened) * 2", "closed - opened", "CAST(extract(hour FROM v) AS INT) AS hours, v::text AS written"),
+        ("policy", "exported", "v = 'P1 ' AS is_first, v > 'P2 ' AS is_last, v::text || '.' AS written"),
+    ],
+    ids=["rounded", "duration", "char"],
+)
+def test_a_column_keeps_how_its_values_were_made(agrees, passage, value, other, items):
+    made = f"SELECT id, {value} AS v FROM t"
+    agrees(f"SELECT id, {items} FROM passed", made=made, passed=passage.format(other=other))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT avg(closed - opened)::text AS mean, avg(v * -3)::text AS less FROM t JOIN made USING (id) WHERE id < 4",
+        "SELECT (avg(closed - opened) OVER (ORDER BY id))::text AS mean FROM t",
+        "SELECT id FROM made WHERE extract(day FROM v) = 0 AND v > INTERVAL '1 day'",
+        "SELECT count(*) AS n FROM made GROUP BY extract(day FROM v)",
+        "SELECT a.id, b.id AS other FROM made a LEFT JOIN made b"
+        " ON extract(day FROM a.v) = extract(day FROM b.v) AND extract(hour FROM a.v) < extract(hour FROM b.v)",
+    ],
+)
+def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
+    agrees(query, made="SELECT id, (closed - opened) * 2 AS v FROM t")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a.id, b.id AS other FROM t a JOIN t b ON a.policy = b.exported OR b.exported = a.hold",
+        "SELECT id FROM t WHERE (exported, 1) IN (SELECT policy, 1 FROM t) AND (policy, id) <> ('P2 ', 2)",
+        "SELECT id FROM t WHERE hold = ANY (SELECT exported FROM t) AND exported IN (policy, 'x')",
+        "SELECT hold = ' ' AS is_free, sum(id) AS n FROM t GROUP BY ROLLUP (hold)",
+        "SELECT id, hold = CAST(' ' AS CHAR(1)) AS a, hold = note::varchar AS b, hold::char = ' ' AS c FROM t",
+        "SELECT hold::varchar AS k FROM t, (VALUES (' '::char), ('Y')) v (wanted) WHERE hold = wanted GROUP BY 1",
+        "SELECT id, nullif(nullif(hold, 'N'), ' ') AS a, least(hold, policy) = ' ' AS b FROM t",
+        "SELECT count(*) AS n FROM (SELECT hold FROM t UNION ALL SELECT NULL) u WHERE hold = ' '",
+        "SELECT count(DISTINCT coalesce(hold, ' ')) AS n FROM t",
+        "SELECT count(*) AS n FROM (SELECT ' ' AS k UNION SELECT hold FROM t UNION SELECT note FROM t) u",
+        "SELECT count(*) AS n FROM (SELECT exported FROM t UNION SELECT policy FROM t) u",
+        "SELECT count(*) AS n FROM (SELECT hold FROM t EXCEPT SELECT exported FROM t) u",
+        "SELECT id FROM t WHERE CASE WHEN id > 1 THEN policy ELSE note END = 'P1'",
+        "SELECT id FROM t WHERE CASE WHEN id = 1 THEN note ELSE policy END = 'P1'",
+        "SELECT id, policy LIKE '%1' AS a, policy ILIKE 'p1 %' AS b, policy LIKE 'P1%' AS c FROM t",
+        "SELECT id, policy ~ '1$' AS a, policy SIMILAR TO 'P[0-9]+' AS b, policy::text LIKE '%1' AS c FROM t",
+        "SELECT id, coalesce(hold, 'no ') LIKE '%_ ' AS a, coalesce(hold, policy) LIKE '% ' AS b FROM t",
+        "SELECT count(*) AS n FROM (SELECT policy FROM t UNION ALL SELECT hold FROM t) u WHERE policy LIKE '%1%'",
+    ],
+)
+def test_a_text_becomes_a_char_where_it_does_in_postgresql(agrees, query):
+    agrees(query)
+
+
+def test_a_pattern_that_needs_an_unknown_width_is_refused(connected, legacy):
+    file, data = legacy("SELECT * FROM (SELECT policy FROM t UNION ALL SELECT hold FROM t) WHERE policy LIKE '%1'")
+    assert "CAST(value AS TEXT)" in connected.cluster.command("submit", file, "--data", data, check=False).output
+
+
+def test_an_item_of_an_array_of_enums_is_not_ordered_as_text(connected, database, legacy):
+    database.query(
+        "CREATE TYPE level AS ENUM ('low', 'high'); CREATE TABLE risks AS SELECT '{high}'::level[] AS levels"
+    )
+    inputs = {"t": table("risks")}
+    assert rows(connected.cluster, *legacy("SELECT levels[1] = 'high' AS v FROM t", inputs=inputs)) == [(True,)]
+    for item in "levels[1]", "array_reverse(levels[1:2])[1]":
+        file, data = legacy(f"SELECT {item} > 'low' AS v FROM t", inputs=inputs)
+        assert "cannot be ordered" in connected.cluster.command("submit", file, "--data", data, check=False).output
+
+
+def test_state_and_rules_keep_subtypes(connected, legacy):
+    predicates = "(1, 'weeks / 2 = 0.5', 1), (2, 'held = exported', 2), (3, 'held LIKE ''P1_''', 4)"
+    state = {
+        "kept": {
+            "start": "SELECT policy AS held, floor(id) AS weeks FROM t WHERE id = 1",
+            "next": "SELECT held || ' ', weeks FROM kept",
+        },
+        "rules": {"start": f"SELECT * FROM (VALUES {predicates}) v(rule_id, predicate, weight)"},
+    }
+    query = "SELECT held = 'P1  ' AS is_equal, weeks / 2 AS half, rule_score(rules) AS score FROM kept, t WHERE id = 1"
+    assert rows(connected.cluster, *legacy(query, state=state, loop={"iterations": 3})) == [(True, 0.5, 7)] * 3
+
+
+def test_the_next_run_reads_a_char_as_one(connected, legacy):
+    run = connected.cluster.submit(*legacy("SELECT id, coalesce(hold, ' ') AS hold, policy FROM t"))
+    connected.cluster.wait_for_phase(run, "finished")
+    inputs = {"t": {"run": run, "table": "sinks/out"}}
+    query = "SELECT id FROM t WHERE hold = ' ' AND policy LIKE 'P_ '"
+    assert rows(connected.cluster, *legacy(query, inputs=inputs)) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "mixture",
+    [
+        "SELECT id, ref FROM t UNION ALL SELECT id, typed FROM t",
+        "SELECT id, coalesce(nullif(typed, 'none'), ref) AS ref FROM t",
+        f"SELECT id, CASE WHEN id = 8 THEN '{UUID.upper()}' ELSE ref END AS ref FROM t",
+    ],
+)
+def test_another_spelling_among_uuids_fails_only_where_it_is_compared(connected, legacy, mixture):
+    assert (UUID.upper(),) in rows(connected.cluster, *legacy(f"SELECT ref FROM ({mixture}) WHERE ref <> 'none'"))
+    for item in "count(DISTINCT ref)", f"bool_and(ref = '{UUID}')", "bool_and(ref IN (SELECT ref FROM t))":
+        query = f"SELECT {item} AS v FROM ({mixture})"
+        assert rows(connected.cluster, *legacy(f"{query} WHERE id < 8"))
+        failed = connected.cluster.wait_for_phase(connected.cluster.submit(*legacy(query)), "failed")
+        assert UUID.upper() in failed["reason"]
