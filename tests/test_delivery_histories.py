@@ -269,7 +269,7 @@ def test_a_table_that_a_view_only_looks_up_changes_no_value(has_trigger, site, d
     assert database.query("SELECT amount FROM stored") == [(19.5,)]
 
 
-@pytest.mark.parametrize("moves", ["ab", known("abc", "R2-N-delivery-a-moved-cluster-disowned-finished-runs")])
+@pytest.mark.parametrize("moves", ["ab", "abc", "abcd"])
 def test_a_moved_cluster_counts_what_its_finished_runs_have_delivered(moves, site, database, tmp_path):
     feed(tmp_path, 1, 2)
     with site("a") as a:

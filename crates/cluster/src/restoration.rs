@@ -1,10 +1,7 @@
 //! What the catalog says of a cluster whose runs have come from another, by a backup or in copied folders.
 
 use baton_catalog::{Condition, Revision, Unavailable, Write};
-use baton_protocol::{
-    backup::{Handover, Restoration},
-    record::RunRecord,
-};
+use baton_protocol::backup::{Handover, Restoration};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -29,16 +26,12 @@ impl Registry {
         Ok(self.get_json(&format!("{HANDOVERS}{id}")).await?.map(|(handover, _)| handover))
     }
 
-    /// Notes that these records are taken over from the original, if the conditions hold.
-    pub async fn note_handovers(&self, records: &[&RunRecord], conditions: &[Condition]) -> Result<(), Unavailable> {
-        let note = |record: &&RunRecord| {
-            Write::put(
-                format!("{HANDOVERS}{}", record.run.id),
-                to_json(&record.handover()),
-                self.catalog.new_revision(),
-            )
+    /// Notes that the runs with these ids are taken over from the original, if the conditions hold.
+    pub async fn note_handovers(&self, runs: &[(&str, Handover)], conditions: &[Condition]) -> Result<(), Unavailable> {
+        let note = |(id, handover): &(&str, Handover)| {
+            Write::put(format!("{HANDOVERS}{id}"), to_json(handover), self.catalog.new_revision())
         };
-        self.catalog.transact(conditions, &Vec::from_iter(records.iter().map(note))).await.map(drop)
+        self.catalog.transact(conditions, &Vec::from_iter(runs.iter().map(note))).await.map(drop)
     }
 
     pub(crate) async fn get_json<T: DeserializeOwned>(&self, key: &str) -> Result<Option<(T, Revision)>, Unavailable> {

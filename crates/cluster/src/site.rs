@@ -11,8 +11,9 @@ use baton_mirror::Term;
 use baton_protocol::{
     backup::{Descent, Restoration},
     copies::Member,
+    record::RunRecord,
 };
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -143,9 +144,9 @@ impl Membership {
                 }
                 if !site.addresses.originals.is_empty() {
                     let original = std::mem::replace(&mut site.identity, number.to_string());
+                    self.note_handovers(&original, revision).await?;
                     let held = Restoration { original, may_deliver: false, backup: None };
                     writes.push(Write::put(RESTORED, to_json(&held), catalog.new_revision()));
-                    self.note_handovers(revision).await?;
                     site.strangers = self.unreached_lives().await?;
                 }
                 site
@@ -157,10 +158,22 @@ impl Membership {
 
     /// What the original delivers beyond these versions need not be what the copy computes. Once another worker has replaced the
     /// `site` that was read, the runs may have gone on, and nothing is noted.
-    async fn note_handovers(&self, site: Option<Revision>) -> Result<(), Unavailable> {
+    async fn note_handovers(&self, original: &str, site: Option<Revision>) -> Result<(), Unavailable> {
         let records = self.registry.delivered().await?;
-        for some in Vec::from_iter(records.iter().map(Arc::as_ref)).chunks(NOTED_AT_ONCE) {
-            self.registry.note_handovers(some, &[(SITE.into(), site)]).await?;
+        let before_original = self.registry.restoration().await?.map(|(restoration, _)| restoration.original);
+        let hand_over = async |record: &RunRecord| {
+            let mut handover = record.handover();
+            if let Some(last) = self.registry.handover(&record.run.id).await?.filter(|it| it.uid == handover.uid) {
+                let unnamed = before_original.clone().zip(last.versions.is_empty().then_some(last.version));
+                handover.versions.extend(last.versions.into_iter().chain(unnamed));
+            }
+            handover.versions.insert(original.into(), handover.version);
+            Ok::<_, Unavailable>(handover)
+        };
+        for some in records.chunks(NOTED_AT_ONCE) {
+            let handovers = try_join_all(Vec::from_iter(some.iter().map(|record| hand_over(record)))).await?;
+            let runs = Vec::from_iter(some.iter().map(|record| &*record.run.id).zip(handovers));
+            self.registry.note_handovers(&runs, &[(SITE.into(), site)]).await?;
         }
         Ok(())
     }

@@ -20,13 +20,13 @@ use crate::{
 pub const HELD: &str =
     "this cluster was restored from a backup, or is a copy; stop the original, and then run `baton allow-delivery`";
 
-/// The cluster that a run has come from, and the version that it had saved there.
+/// A cluster that a run has come through, and the version that it had saved there.
 type Source = (String, Version);
 
 /// What a sink writer remembers for these comparisons, by uid.
 #[derive(Default)]
 pub struct Comparisons {
-    sources: Mutex<BTreeMap<String, Option<Source>>>,
+    sources: Mutex<BTreeMap<String, Vec<Source>>>,
     /// How far the run's own rows have been digested.
     own: Mutex<BTreeMap<String, (Receipt, EmptyVersions)>>,
     /// The version of the last receipt that it has had kept.
@@ -81,28 +81,27 @@ impl SinkWriter {
 
     /// How many of the versions in another cluster's receipt are this run's without a comparison.
     pub async fn shared_versions(&self, id: &str, uid: &str, theirs: &Receipt) -> Result<Version> {
-        let source = self.source(id, uid).await?.filter(|(original, _)| *original == theirs.cluster);
+        let source = self.sources(id, uid).await?.into_iter().find(|(original, _)| *original == theirs.cluster);
         Ok(source.map_or(0, |(_, restored_at)| restored_at.min(theirs.last)))
     }
 
-    async fn source(&self, id: &str, uid: &str) -> Result<Option<Source>> {
+    async fn sources(&self, id: &str, uid: &str) -> Result<Vec<Source>> {
         if let Some(known) = self.comparisons.sources.lock().get(uid) {
             return Ok(known.clone());
         }
-        let source = self.worker.restoration().await?.map(|it| it.original).zip(self.worker.restored_at(id).await?);
-        self.comparisons.sources.lock().insert(uid.into(), source.clone());
-        Ok(source)
+        let sources = self.worker.earlier_clusters(id).await?;
+        self.comparisons.sources.lock().insert(uid.into(), sources.clone());
+        Ok(sources)
     }
 
     /// The longest receipt that begins like theirs, is known to be of this run's rows, and is followed by rows that it still has.
     async fn known_start(&self, run: &Run, theirs: &Receipt, kept: Vec<Receipt>) -> Result<Receipt> {
-        let (own, source) = (self.identity().await?, self.source(&run.id, &run.uid).await?);
+        let (own, sources) = (self.identity().await?, self.sources(&run.id, &run.uid).await?);
         // No receipt covers the versions before theirs, so those must be from before this cluster's own work.
-        let cluster = source.as_ref().map_or(own, |(original, _)| original).to_owned();
+        let cluster = sources.first().map_or(own, |(original, _)| original).to_owned();
         let blank = Receipt { after: theirs.after, last: theirs.after, digest: 0, cluster };
         let is_known = |it: &Receipt| {
-            let is_inherited =
-                source.as_ref().is_some_and(|(original, version)| it.cluster == *original && it.last <= *version);
+            let is_inherited = sources.iter().any(|(original, version)| it.cluster == *original && it.last <= *version);
             it.after == theirs.after && it.last <= theirs.last && (it.cluster == own || is_inherited)
         };
         let receipts = kept.into_iter().chain([blank, theirs.clone()]);

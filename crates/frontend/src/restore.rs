@@ -116,7 +116,7 @@ impl Worker {
             let submission =
                 parts.stored_submissions.save(&record, &submission, has_values).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
-            parts.registry.note_handovers(&[&original], &[]).await.map_err(unavailable)?;
+            parts.registry.note_handovers(&[(id, original.handover())], &[]).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;
         }
     }
@@ -140,10 +140,23 @@ impl Worker {
 
     /// If the run has come from another cluster: the version that it had saved there.
     pub async fn restored_at(&self, id: &str) -> Result<Option<Version>, Refusal> {
+        Ok(self.handover_of(id).await?.map(|handover| handover.version))
+    }
+
+    /// Each cluster that the run has come through, the last one first, with the version that it had saved there.
+    pub async fn earlier_clusters(&self, id: &str) -> Result<Vec<(String, Version)>, Refusal> {
+        let Some((restoration, handover)) = self.restoration().await?.zip(self.handover_of(id).await?) else {
+            return Ok(vec![]);
+        };
+        Ok([(restoration.original, handover.version)].into_iter().chain(handover.versions).collect())
+    }
+
+    async fn handover_of(&self, id: &str) -> Result<Option<Handover>, Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let Some(record) = entry.live() else { return Ok(None) };
         let handover = self.parts.registry.handover(id).await.map_err(unavailable)?;
-        Ok(handover.filter(|it| it.uid == record.facts.submission).map(|it| it.version).or(record.restored_at))
+        let unnoted = record.restored_at.map(|version| Handover { version, ..record.handover() });
+        Ok(handover.filter(|it| it.uid == record.facts.submission).or(unnoted))
     }
 
     /// The newest version that `retain` has let go, or 0.

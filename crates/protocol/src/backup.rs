@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_mirror::Position;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -88,7 +89,7 @@ pub struct BackupName {
 }
 
 /// How far a run had come in the original cluster, when this one took it over.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handover {
     /// The run's uid.
     pub uid: Digest,
@@ -96,12 +97,20 @@ pub struct Handover {
     pub sequence: u64,
     /// Its newest saved version.
     pub version: Version,
+    /// In a copy: the same for each cluster that its folders have been part of, by identity.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<String, Version>,
 }
 
 impl RunRecord {
     /// For a cluster that takes over this very record.
     pub fn handover(&self) -> Handover {
-        Handover { uid: self.facts.submission, sequence: self.sequence, version: self.saved_version() }
+        Handover {
+            uid: self.facts.submission,
+            sequence: self.sequence,
+            version: self.saved_version(),
+            versions: BTreeMap::new(),
+        }
     }
 
     /// The same run in another cluster, where it goes on from its saved version.
