@@ -19,4 +19,7 @@ In the other cases delivery waits, and names the column. Columns that a view may
 
 **Cost.** PostgreSQL holds neither nanoseconds nor U+0000, so those still arrive changed, though not in silence.
 
+**Why those two have no fix.** PostgreSQL's times count microseconds, and its texts cannot have a zero byte. That leaves waiting, which was tried and stopped plain use, or another type.
+A text for every time in nanoseconds, and a `bytea` for every text, would break the queries on all such tables. Whoever needs the exact values casts the sink's column to `VARCHAR` or `BYTEA`.
+
 **Left.** What a trigger's own code does to a value, or a table that it writes to and no view reads, cannot be seen from outside.

@@ -1,6 +1,6 @@
 # N: A moved cluster disowned the deliveries of its finished runs
 
-**State:** fixed for one move; open for a second.
+**State:** fixed.
 
 **Found by.** The review of the fix for K11.
 
@@ -8,12 +8,11 @@
 
 **Cause.** Only active runs got a handover, so the others were compared from version 1.
 
-**Fix.** Every run with a sink in a database gets one.
+**Fix.** Every run with a sink in a database gets one. It names each cluster that the folders have been part of, so it also serves after further moves.
 
 **Test.** `tests/test_delivery_histories.py::test_a_moved_cluster_counts_what_its_finished_runs_have_delivered`.
-Its case `abc` is expected to fail.
 
 **Cost.** One key for each such run, in a copy.
 
-**Left.** A handover names only the cluster just before. After a second move the run is compared from version 1, and a receipt of a42355aa over more
+**Left.** A backup names only its own cluster. What an earlier one has delivered is compared from version 1, and a receipt of a42355aa over more
 than 24 empty versions may need the step that the status gives.

@@ -1,19 +1,21 @@
 # A `char(n)` equalled no padded text
 
-**State:** fixed for constants, open for columns and patterns.
+**State:** fixed.
 
-**Found by.** The second independent check of inputs and clients.
+**Found by.** The second independent check of inputs and clients. The third found it after `ROLLUP` and beside a cast.
 
-**How it showed.** `hold = ' '` found none of two rows, and a table did not join with its own export as CSV.
+**How it showed.** `hold = ' '` found none of two rows, and a table did not join with its own export as CSV. `LIKE` did not see the padding.
 
-**Cause.** The column is read without its padding, but what it was compared with kept its own.
+**Cause.** The column is read without its padding, but what it was compared or mixed with kept its own.
 
-**Fix.** The column's type is followed through the workflow as a doubt is. A constant that is compared with it loses its trailing spaces, as in PostgreSQL.
+**Fix.** A text is a `char`, a `varchar` or a `text`, by PostgreSQL's rules, [in every column](R2-N-sql-a-column-forgets-how-it-was-computed.md). A file's column is a `varchar`.
+A value loses its trailing spaces wherever it becomes a `char`: in a comparison, a `CASE`, a `UNION` or a `next`. So joins and groups agree.
+A pattern sees the padding. If that could matter and the column has several widths, it is refused, and the hint names the cast.
 
-**Attempts that failed.** Trimming both sides of every comparison [doubled rows](R2-N-postgres-a-char-join-doubled-rows.md).
+**Attempts that failed.** Trimming both sides of every comparison [doubled rows](R2-N-postgres-a-char-join-doubled-rows.md). Trimming only constants left columns, state and patterns wrong.
 
-**Test.** `tests/lake/test_passed_types.py::test_the_padding_of_a_char_counts_as_in_postgresql`. `test_a_char_equals_a_padded_value_that_is_no_constant` and `test_a_pattern_sees_the_padding_of_a_char` are expected to fail.
+**Test.** `tests/lake/test_subtypes.py`, and the first four tests of `tests/lake/test_passed_types.py`. PostgreSQL gives the answers.
 
-**Cost.** None.
+**Cost.** As in PostgreSQL, `code LIKE '%1'` misses a value that is shorter than its column. `coalesce(hold, ' ')` gives an empty text.
 
-**Left.** A padded `varchar` or a file's column keeps its spaces, so the join with the export needs `rtrim`. A column is plain text once it also has other texts or a padded constant, or goes round the loop as state. Patterns see the value without its padding. The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.
+**Left.** The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.

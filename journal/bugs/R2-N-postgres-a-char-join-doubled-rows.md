@@ -12,4 +12,4 @@
 
 **Test.** `tests/lake/test_passed_types.py::test_only_a_constant_beside_a_char_loses_its_spaces`.
 
-**Cost.** A padded `varchar` does not equal a `char(n)`, as in a42355aa.
+**Cost.** A padded `varchar` did not equal a `char(n)`, until [texts got their types](R2-N-postgres-a-blank-char-equalled-nothing.md), which replaced this rule.

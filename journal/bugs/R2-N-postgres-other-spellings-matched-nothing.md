@@ -1,6 +1,6 @@
 # An address in another spelling matched nothing
 
-**State:** open.
+**State:** fixed.
 
 **Found by.** The review of the fixes for PostgreSQL inputs.
 
@@ -12,14 +12,14 @@
 `inet` with a `cidr`.
 
 A text of a row that is compared with one is checked as it is computed, and another spelling of a value is an error that names the type.
+A column into which a `UNION`, a `CASE` or `coalesce` has put both kinds is checked where it is compared or grouped, so it can still be passed on.
 PostgreSQL itself compares none of these types with text.
 
 **Test.** `tests/lake/test_postgres_values.py::test_only_another_spelling_of_a_value_is_refused`,
-`tests/lake/test_postgres_values.py::test_another_spelling_in_a_column_of_text_stops_the_run`. Expected to fail:
+`tests/lake/test_postgres_values.py::test_another_spelling_in_a_column_of_text_stops_the_run`,
+`tests/lake/test_subtypes.py::test_another_spelling_among_uuids_fails_only_where_it_is_compared`,
 `tests/lake/test_postgres_values.py::test_a_union_with_text_does_not_count_a_uuid_twice`.
 
 **Cost.** To compare an `inet` with a `cidr` takes a view that casts one. A join with text has a key that can fail, which is slower.
-
-**Left.** Texts that a `UNION`, a `CASE` or `coalesce` puts into one column with such values are not checked.
 
 **Not taken.** Giving the texts PostgreSQL's spelling. That is a change of meaning, so the upgrade would pause every run with such a join.

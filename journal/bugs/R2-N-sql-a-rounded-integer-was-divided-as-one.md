@@ -13,4 +13,4 @@ keep it too: `test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_intege
 
 **Cost.** A query that counted on the truncation needs a `floor` around its quotient. A run of an earlier release that may have it is paused.
 
-**Left.** [A column](R2-N-sql-a-column-forgets-how-it-was-computed.md) has no origin.
+[A later fix](R2-N-sql-a-column-forgets-how-it-was-computed.md) keeps the origin in columns.

@@ -16,5 +16,8 @@ A negative count becomes one from the left. `power` is `pxfm`'s, which gives the
 
 **Cost.** `power` goes row by row, unless its exponent is 2. A run that sums 80 million powers [took 209 ms for 108](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.94 times as long as with a42355aa. A run of an earlier release that may have it is paused.
 
-**Left.** A duration [in a column](R2-N-sql-a-column-forgets-how-it-was-computed.md) has only its length. The peers take `sin`, `exp` and their kin from the host's C library, whose last bit
-varies between hosts. Baton's are the same everywhere, and so can differ from both in that bit.
+**Left.** A duration [in state](R2-N-sql-a-column-forgets-how-it-was-computed.md) has only its length. The last bit of `sin`, `exp` and their kin can differ from both peers'.
+
+**Why that bit has no fix.** The peers take it from the host's C library, which picks its code by the processor. With glibc 2.36 both give 37.524723159601 for `exp(3.625)`.
+Without fused multiply-add (`GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4`) both give 37.524723159600995. Of the first 20,001 multiples of 1/64, 15 differ so for `exp` and 23 for `sin`.
+A run must give one answer on every mix of machines, so on one of the two it differs from both peers.

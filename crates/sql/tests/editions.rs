@@ -57,7 +57,7 @@ fn ordinary_sql_goes_on() {
 fn ordinary_sql_over_decimals_goes_on() {
     let same = "coalesce(m, 0.00); m * 1.15; m > (SELECT max(m) * 0.5 FROM t); nullif(m, 0); m IN (0.50, 1.5); \
         (closed - opened) * 2; i * INTERVAL '1 day'; CAST(1.15 AS DECIMAL(5, 2)) * i; tz - d; d + INTERVAL '1.5 days'; ~n & 3; \
-        date_bin('1 day', tz, '2024-01-01'); \
+        date_bin('1 day', tz, '2024-01-01'); f > -0.1; \
         (id, m) IN (SELECT id, max(m) FROM t GROUP BY id)";
     assert_eq!(Vec::from_iter(same.split("; ").filter(|item| !goes_on(2, &selecting(item)))), [""; 0]);
 }
@@ -75,6 +75,7 @@ fn so_do_constants_that_leave_little_trace() {
     for sections in [
         selecting("INTERVAL '90 days' * x"),
         selecting("date_bin('1 day', opened AT TIME ZONE 'Asia/Tokyo', '2024-01-01')"),
+        selecting("f = -(0.1)"),
         selecting("f > CAST(0.1 AS DECIMAL(38, 18))"),
         selecting("coalesce(opened AT TIME ZONE 'Asia/Tokyo', CAST((SELECT min(closed) FROM t) AS TIMESTAMPTZ))"),
         selecting("m IN (SELECT * REPLACE (n * 0.1 AS n) FROM (SELECT n FROM t))"),

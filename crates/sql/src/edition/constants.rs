@@ -26,6 +26,13 @@ pub fn admit_expr(edition: Edition, facts: Facts, expr: &Expr, is_compared: bool
             "a FLOAT beside a decimal of 18 places"
         }
         _ if facts.has_nullif_of_float && is_call_of(&["nullif"]) && has_fraction(expr, facts) => "`nullif` of a FLOAT",
+        UnaryOp { op: ast::UnaryOperator::Minus, expr: value }
+            if facts.has_float_constant
+                && may_be_constant(value, facts)
+                && value.to_string().parse::<f64>().is_err() =>
+        {
+            "a negated constant beside a FLOAT"
+        }
         InSubquery { expr: row, .. }
             if matches!(bare(row), Tuple(_))
                 && (facts.floats_decimal || facts.retypes_constants && has_fraction(row, facts)) =>

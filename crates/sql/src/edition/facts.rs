@@ -22,6 +22,7 @@ pub struct Facts {
     /// Among the decimals that were no integers.
     pub fewest_places: Option<i8>,
     pub has_nullif_of_float: bool,
+    pub has_float_constant: bool,
     /// Whether a `FLOAT` becomes a `DOUBLE`.
     pub widens_float: bool,
     /// Whether a decimal with the places of a quotient does.
@@ -63,7 +64,9 @@ impl Facts {
             self.fewest_places = Some(self.fewest_places.map_or(places, |known| known.min(places)));
         }
         match &expr.kind {
+            ExprKind::InList(value, _) => self.has_float_constant |= value.data_type == Float32,
             ExprKind::Literal(_) => {
+                self.has_float_constant |= *own == Float32;
                 self.has_retyped_constant |= !is_compared && !is_whole(expr) && (has_places(own) || *own == Float32);
             }
             ExprKind::Cast(value) if own.is_floating() => {

@@ -136,7 +136,9 @@ fn changed_in_edition_3(expr: &Expr) -> Option<&'static str> {
             let constants = Vec::from_iter(arguments.iter().map(constant_of));
             match (function.name(), &constants[..]) {
                 ("power", [_, exponent]) => (*exponent != Some(&2.0.into())).then_some("`power`"),
-                ("date_bin", [_, _, _]) => has_local_zone(&arguments[1].data_type).then_some("`date_bin` with an origin and a zone"),
+                ("date_bin", [_, _, _]) => {
+                    has_local_zone(&arguments[1].data_type).then_some("`date_bin` with an origin and a zone")
+                }
                 ("split_part", [_, _, Some(ScalarValue::Int64(Some(0..)))]) => None,
                 ("split_part", [_, Some(ScalarValue::Utf8(Some(delimiter))), _]) if !can_overlap(delimiter) => None,
                 ("split_part", _) => Some("`split_part` that may count from the end"),

@@ -62,9 +62,10 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
 
 /// The `FLOAT` that was written as 0.1 is not the `DOUBLE` 0.1.
 pub fn narrow_constants(values: &mut [&mut Operand]) {
+    let written = |value: &Expr| value.as_literal().cloned().or_else(|| Some(unpadded(value)?.into()));
     let constant = |it: &Operand| match &it.expr {
-        datafusion_expr::Expr::Negative(value) => Some((-unpadded(value)?).into()),
-        value => value.as_literal().cloned().or_else(|| Some(unpadded(value)?.into())),
+        Expr::Negative(value) => written(value)?.arithmetic_negate().ok(),
+        value => written(value),
     };
     let is_float_or_constant = |it: &&mut Operand| it.data_type == DataType::Float32 || constant(it).is_some();
     if has(values, |it| it.data_type == DataType::Float32) && values.iter().all(is_float_or_constant) {

@@ -7,7 +7,9 @@ use datafusion_common::{
     Column, DFSchema, DFSchemaRef, Result,
     tree_node::{Transformed, TreeNode},
 };
-use datafusion_expr::{Distinct, Expr, LogicalPlan, Operator, ScalarUDF, utils::grouping_set_to_exprlist};
+use datafusion_expr::{
+    Distinct, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, utils::grouping_set_to_exprlist,
+};
 use datafusion_functions::math::floor;
 
 use super::{
@@ -15,7 +17,7 @@ use super::{
     operand::{Origin, item_type},
     padding,
 };
-use crate::query::{RuleSetFunction, rounding::Rounding};
+use crate::query::{FIRST, RuleSetFunction, is_rounding, rounding::Rounding};
 
 /// These aggregates and window functions give the type of their first argument, or a list of it.
 const CALLS: &str = "sum min max arg_min arg_max quantile_disc array_agg first_value last_value nth_value lag lead";
@@ -38,13 +40,12 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     /// Writes out what the subtypes mean for `expr`, so that nothing later needs to know them.
-    pub fn spell_out(&self, expr: Expr) -> Result<Expr> {
+    pub fn spell_out(&self, mut expr: Expr) -> Result<Expr> {
         let mut subtypes = self.inputs.iter().chain(self.tables).map(|it| &it.1);
         let is_plain = |subtypes: &Vec<_>| !subtypes.iter().any(|it| matches!(it, Subtype::Rounded | Subtype::Char(_)));
-        if subtypes.all(is_plain) && self.subqueries.iter().all(|it| is_plain(&it.1)) {
-            return Ok(expr);
+        if !(subtypes.all(is_plain) && self.subqueries.iter().all(|it| is_plain(&it.1))) {
+            expr = padding::in_expression(expr, self)?.transform_up(|part| Ok(self.tell_rules(part)))?.data;
         }
-        let expr = padding::in_expression(expr, self)?.transform_up(|part| Ok(self.tell_rules(part)))?.data;
         let divides = expr.exists(|part| Ok(matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Divide)))?;
         if divides { self.round_again(expr) } else { Ok(expr) }
     }
@@ -97,7 +98,7 @@ impl Context<'_> {
 
     fn is_rounded(&self, expr: &Expr) -> bool {
         let is_cause = |part: &Expr| {
-            Ok(matches!(part, Expr::ScalarFunction(it) if crate::query::is_rounding(it.name()))
+            Ok(matches!(part, Expr::ScalarFunction(it) if is_rounding(it.name()))
                 || self.of_leaf(part) == Subtype::Rounded)
         };
         let origin = || typed(self.round_again(expr.clone())?, self.schema).map(|it| it.origin);
@@ -112,7 +113,9 @@ impl Context<'_> {
     fn hands_on_rounded(&self, expr: &Expr) -> bool {
         match expr {
             Expr::ScalarFunction(call) if call.name() == "make_array" => call.args.iter().any(|it| self.is_rounded(it)),
-            Expr::ScalarFunction(call) if OF_LISTS.split(' ').any(|it| call.name().strip_prefix("array_") == Some(it)) => {
+            Expr::ScalarFunction(call)
+                if OF_LISTS.split(' ').any(|it| call.name().strip_prefix("array_") == Some(it)) =>
+            {
                 call.args.first().is_some_and(|list| self.is_rounded(list))
             }
             _ => self.of_leaf(expr) == Subtype::Rounded,
@@ -166,10 +169,11 @@ pub fn common(subtypes: impl IntoIterator<Item = Subtype>) -> Subtype {
     settled(subtypes.into_iter().reduce(both).unwrap_or_default())
 }
 
-/// The name of an alias or of one of the [`CALLS`], and the value whose type it gives.
+/// The name of one of the [`CALLS`], and the value whose type it gives. An alias or a mark has an empty name.
 pub fn kept_argument(expr: &Expr) -> Option<(&str, &Expr)> {
     let (name, arguments) = match expr {
         Expr::Alias(it) => return Some(("", &it.expr)),
+        Expr::ScalarFunction(it) if it.name() == FIRST => return Some(("", it.args.first()?)),
         Expr::AggregateFunction(it) => (it.func.name(), &it.params.args),
         Expr::WindowFunction(it) => (it.fun.name(), &it.params.args),
         _ => return None,
