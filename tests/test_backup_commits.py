@@ -4,6 +4,7 @@ import itertools
 import json
 import shutil
 import signal
+import subprocess
 import tarfile
 import time
 
@@ -265,6 +266,28 @@ def test_a_restored_run_carries_on_in_an_output_folder_only_after_the_same_rows(
         assert "does not have the same rows" in refusal(new, *results)
     else:
         assert answer(new, *results)["rows"] == 2
+
+
+def test_a_follower_waits_until_a_restored_run_has_come_as_far_as_its_folder(place, old, new, tmp_path):
+    results = "results", "run", "--out", tmp_path / "out"
+    feed(tmp_path, 1)
+    submit(old, tmp_path, COUNTER, "run", tmp_path)
+    old.wait_for_version("run", 1)
+    old.command("pause", "run")
+    old.wait_for_phase("run", "paused")
+    old.command("backup", "--to", place)
+    old.command("resume", "run")
+    feed(tmp_path, 2, 3)
+    old.wait_for_version("run", 3)
+    old.command(*results)
+    new.command("restore", "--from", place)
+    assert "has yet to save" in refusal(new, *results)
+    follower = new.stream(*results, "--follow", stderr=subprocess.PIPE)
+    assert any(b"has yet to save" in line for line in follower.stderr)
+    feed(tmp_path, 4)
+    new.command("resume", "run")
+    assert follower.communicate() and follower.returncode == 0
+    assert answer(new, *results)["rows"] == 0
 
 
 def test_a_restored_stream_waits_for_its_data_root_to_be_allowed(place, old, tmp_path):

@@ -397,6 +397,20 @@ def test_a_gateways_page_is_not_pinned_as_a_file_of_a_batch(s3, proxy, cluster, 
     assert not faults and len(pq.read_table(tmp_path / "got/sinks/t")) == 2
 
 
+def test_a_gateways_page_does_not_pass_for_a_change_of_a_file(s3, proxy, cluster, tmp_path):
+    bucket = s3.new_bucket()
+    for key in ("t/1/a.csv", "t/1/_SUCCESS", "t/2/a.csv", "t/2/_SUCCESS"):
+        s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
+    proxy.fault = lambda method, path: "unmatched_page" if method == "GET" and "2/a.csv" in path else None
+    (workflow := tmp_path / "w.yaml").write_text(
+        "inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
+    )
+    run = cluster.submit(workflow, f"s3://{bucket}")
+    assert cluster.wait_for_status(run, "the page", lambda it: "2/a.csv" in (it["reason"] or ""))["phase"] != "failed"
+    proxy.fault = lambda *_: None
+    assert cluster.wait_for_phase(run, "finished")["saved_version"] == 2
+
+
 def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):
     bucket, (workflow, data) = s3.new_bucket(), load_case("loop/carry_in_flight").write(tmp_path)
     s3.upload(data, bucket, "data")

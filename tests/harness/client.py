@@ -30,10 +30,10 @@ class Client:
     def command(self, *arguments, check=True):
         return baton(*arguments, "--cluster", self.addresses, check=check, env=self.env, binary=self.binary)
 
-    def stream(self, *arguments):
+    def stream(self, *arguments, stderr=None):
         """Starts a command whose output is binary, or is to be read slowly."""
         command = [self.binary, *arguments, "--cluster", self.addresses]
-        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, env=self.env)
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=stderr, env=self.env)
 
     def run(self, workflow, data, out, check=True):
         return self.command("run", workflow, "--data", data, "--out", out, "--workers", self.width, check=check)

@@ -23,6 +23,7 @@ PAGES = {
     "no_route": (404, b"404 page not found"),
     "no_bucket": (404, b"<Error><Code>NoSuchBucket</Code></Error>"),
     "maintenance": (200, b"<html><body>Back soon</body></html>"),
+    "unmatched_page": (412, b"<html><body>412 Precondition Failed</body></html>"),
 }
 
 

@@ -242,6 +242,8 @@ def test_inputs_come_from_the_kind_of_server_that_the_url_asks_for(connected, da
         for wanted, servers, column in [
             ("read-write", (standby, database), "on_primary"),
             ("primary", (standby, database), "on_primary"),
+            (None, (standby, database), "on_primary"),
+            (None, (standby,), "on_standby"),
             ("any", (standby, database), "on_standby"),
             ("read-only", (database, standby), "on_standby"),
             ("standby", (database, standby), "on_standby"),
@@ -250,7 +252,9 @@ def test_inputs_come_from_the_kind_of_server_that_the_url_asks_for(connected, da
         ]:
             url = database.url.replace(f"localhost:{database.port}", ",".join(f"localhost:{it.port}" for it in servers))
             workflow = connected.workflow({"t": table("which")}, {"s": f"SELECT {column} FROM t"})
-            with Processes(BATON_POSTGRES_CLAIMS=f"{url}?target_session_attrs={wanted}") as processes:
+            with Processes(
+                BATON_POSTGRES_CLAIMS=f"{url}?target_session_attrs={wanted}" if wanted else url
+            ) as processes:
                 baton("check", workflow, "--data", connected.root, env=processes.env)
 
 

@@ -21,10 +21,20 @@ const MOST_GAP: Duration = Duration::from_secs(1);
 impl Client {
     /// Shows `each` every new status after `status`, until the run has ended and its databases have all its
     /// rows. It waits through an outage of any length, which shows as the last status, unconfirmed and with a reason.
-    pub async fn watch(&self, mut status: RunStatus, mut each: impl FnMut(&RunStatus)) -> Result<RunStatus, Error> {
+    pub async fn watch(&self, status: RunStatus, each: impl FnMut(&RunStatus)) -> Result<RunStatus, Error> {
+        self.watch_while(status, |status| !status.is_settled(), each).await
+    }
+
+    /// The same, for as long as `goes_on` is true of the status.
+    pub async fn watch_while(
+        &self,
+        mut status: RunStatus,
+        goes_on: impl Fn(&RunStatus) -> bool,
+        mut each: impl FnMut(&RunStatus),
+    ) -> Result<RunStatus, Error> {
         let (began, mut learner) = (Instant::now(), JoinSet::new());
         let mut end = pin!(self.await_end(status.id.clone()).fuse());
-        while !status.is_settled() {
+        while goes_on(&status) {
             if learner.is_empty() {
                 learner.spawn(self.clone().learn_addresses());
             }

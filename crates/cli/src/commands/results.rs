@@ -31,12 +31,12 @@ pub struct Args {
 pub async fn results(args: Args, format: Format) -> Result<()> {
     let began = Instant::now();
     let (client, id) = (args.run.cluster.client()?, &args.run.id);
+    let until = if args.follow { Until::End } else { Until::Saved };
     let fetch = async |output| {
-        let (until, mut progress) =
-            if args.follow { (Until::End, Progress::new()) } else { (Until::Saved, Progress::quiet()) };
+        let mut progress = if args.follow { Progress::new() } else { Progress::quiet() };
         Outcome::of(client.download(id, output, until, move |event| progress.show(event)).await?, began).await
     };
-    let outcome = carry_on(&client, id, Output::open(&args.out, id)?, fetch).await?;
+    let outcome = carry_on(&client, id, Output::open(&args.out, id)?, until, fetch).await?;
     match outcome.report(&args.out, format) {
         // Only what has been released was asked for, and all of that is written.
         Err(cut_short) if !args.follow => show::note(cut_short),
@@ -50,6 +50,7 @@ pub async fn carry_on(
     client: &Client,
     id: &str,
     output: Output,
+    until: Until,
     fetch: impl AsyncFn(Output) -> Result<Outcome>,
 ) -> Result<Outcome> {
     let out = output.path().to_owned();
@@ -58,11 +59,26 @@ pub async fn carry_on(
         && let Ok(mut output) = Output::open(&out, id)
         && client.is_foreign(&mut output)
     {
+        catch_up(client, id, &output, until).await?;
         require_same_rows(client, id, &output).await?;
         output.accept_cluster()?;
         return fetch(output).await;
     }
     outcome
+}
+
+/// A restored run begins at its backup's version, and cannot be compared with the folder before it has come as far.
+async fn catch_up(client: &Client, id: &str, output: &Output, until: Until) -> Result<()> {
+    let last = output.last_versions().map(|(_, last)| last).max().unwrap_or(0);
+    let is_behind = |status: &RunStatus| status.saved_version < last && !status.phase.has_ended();
+    let status = client.status(id).await?;
+    if is_behind(&status) {
+        let problem = format!("{} has version {last}, which this cluster has yet to save", output.path().display());
+        ensure!(until == Until::End, "{problem}; wait with --follow, or choose another --out");
+        show::note(format!("waiting: {problem}"));
+        client.watch_while(status, is_behind, |_| ()).await?;
+    }
+    Ok(())
 }
 
 /// A restored or copied run may have other rows than its original had. So all that it has is fetched, and compared with the folder.

@@ -136,7 +136,7 @@ impl Job<'_> {
                 download.status = await_delivery(&client, download.status).await?;
                 Outcome::of(download, began).await
             };
-            let outcome = carry_on(&client, id, self.output, fetch).await;
+            let outcome = carry_on(&client, id, self.output, Until::End, fetch).await;
             if self.explain {
                 explain::note(&client, id).await;
             }

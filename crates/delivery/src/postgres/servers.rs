@@ -10,8 +10,9 @@ const IS_STANDBY: &str = "pg_is_in_recovery()";
 /// Conditions in SQL. The next is tried if no host meets one.
 pub type Wanted = &'static [&'static str];
 
-pub fn wanted(target_session_attrs: Option<&str>) -> Option<Wanted> {
-    Some(match target_session_attrs.unwrap_or("any") {
+/// Of several `hosts`, libpq's default is any. But then a restart of the primary would let a lagging standby give older rows.
+pub fn wanted(target_session_attrs: Option<&str>, hosts: usize) -> Option<Wanted> {
+    Some(match target_session_attrs.unwrap_or(if hosts > 1 { "primary" } else { "any" }) {
         "any" => &["true"],
         "read-write" => &["current_setting('transaction_read_only') = 'off'"],
         "read-only" => &["current_setting('transaction_read_only') = 'on'"],
@@ -40,7 +41,7 @@ impl Postgres {
             return Ok(session);
         }
         Err(RetryableFailure::Other(
-            "no server that answers is of the kind that `target_session_attrs` asks for".into(),
+            "no server that answers is of the kind that `target_session_attrs` asks for, by default the primary".into(),
         ))
     }
 }

@@ -26,8 +26,7 @@ pub(super) fn parse(url: &str, is_secured: bool) -> Result<Postgres, String> {
     if options.remove("gssencmode").is_some_and(|mode| !matches!(&*mode, "disable" | "prefer")) {
         return Err("`gssencmode` must be `disable` or `prefer`, as Baton encrypts only with TLS".into());
     }
-    let read_from = servers::wanted(options.remove("target_session_attrs").as_deref())
-        .ok_or("`target_session_attrs` has none of the values that `psql` takes")?;
+    let kind = options.remove("target_session_attrs");
     options.retain(|name, _| !WITHOUT_EFFECT.contains(&name.as_str()));
 
     let mut config = with_options(base, &options)?;
@@ -39,6 +38,8 @@ pub(super) fn parse(url: &str, is_secured: bool) -> Result<Postgres, String> {
     // So that a silent address leaves time for the next one of the same name.
     config.connect_timeout(TIMEOUT - Duration::from_secs(1));
     let (hosts, ports) = (last(config.get_hosts(), address.get_hosts()), last(config.get_ports(), address.get_ports()));
+    let read_from = servers::wanted(kind.as_deref(), hosts.len())
+        .ok_or("`target_session_attrs` has none of the values that `psql` takes")?;
     Ok(Postgres { hosts: one_by_one(&config, hosts, ports)?, read_from, tls })
 }
 

@@ -321,8 +321,8 @@ fn request_error(path: &str, error: &Error) -> InputError {
         })
     });
     match cause_of_type(error).or(answer.as_ref()) {
-        // See `is_absent`.
-        Some(Refusal { status: 404, .. }) => outage(path, first_cause(error)),
+        // See `is_absent`. A gateway's own page fails an `If-Match` too.
+        Some(Refusal { status: 404 | 412, .. }) => outage(path, first_cause(error)),
         Some(refusal) if refusal.passes() => outage(path, refusal),
         Some(refusal) => InputError::denied(path, format!("the object store: {refusal}; {}", refusal.advice())),
         None if cause_of_type::<HttpError>(error).is_some_and(|it| it.kind() == HttpErrorKind::InvalidRequest) => {

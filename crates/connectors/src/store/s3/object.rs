@@ -10,7 +10,7 @@ use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
 use parking_lot::Mutex;
 
 use super::{
-    Bucket, Pending, is_absent, request_error,
+    Bucket, Pending, first_cause, is_absent, request_error,
     retries::Retrier,
     wait,
     window::{Permit, Window},
@@ -116,7 +116,7 @@ impl Pin {
                 InputError::changed(&self.path, 0, "it is no longer in the bucket")
             }
             // Some stores answer so for an object that is gone.
-            Error::Precondition { .. } => {
+            Error::Precondition { .. } if first_cause(&error).to_string().ends_with("PreconditionFailed") => {
                 InputError::changed(&self.path, 0, "it has been written again, or is no longer in the bucket")
             }
             // It has become shorter.
