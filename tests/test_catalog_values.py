@@ -1,6 +1,7 @@
 """No value of a row is in the catalog."""
 
 import contextlib
+import shutil
 
 import lightgbm
 import pandas as pd
@@ -8,6 +9,7 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
+from harness import baton
 from harness.command import find
 from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
@@ -38,8 +40,8 @@ def has_a_name(cluster):
 
 
 def test_a_submission_without_values_is_in_the_catalog(runs):
-    (runs.data / "t.csv").write_text(f"name,paid\n{NAMES[0]},1\n")
-    runs.finish(reading("t.csv", query := "SELECT sum(paid) AS n FROM t"))
+    runs.put("t.parquet", {"name": NAMES, "paid": [1, 2]})
+    runs.finish(reading("t.parquet", query := "SELECT sum(paid) AS n FROM t"))
     assert query.encode() in in_catalog(runs.cluster) and not has_a_name(runs.cluster)
 
 
@@ -64,7 +66,6 @@ def test_the_catalog_has_no_first_row_of_a_csv_file(runs):
     assert not has_a_name(runs.cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-word-of-the-path-makes-a-header.md")
 def test_nor_one_that_has_a_word_of_its_path(runs):
     (runs.data / "arson.csv").write_text("".join(f"{name},arson\n" for name in NAMES))
     runs.cluster.command("submit", runs.file(reading("arson.csv")), "--data", runs.data, check=False)
@@ -101,12 +102,31 @@ def test_the_catalog_has_no_partitions_value_even_after_a_restore(runs, kind, tm
         assert not has_a_name(new)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S11-values-of-rows-reach-the-catalog.md")
 def test_nor_does_a_reason_bring_one_there(runs):
     runs.batch(1, {"n": [1]})
     (folder := runs.data / f"days/2/name={NAMES[0]}").mkdir(parents=True)
     (folder / "a.parquet").write_text("torn")
     (runs.data / "days/2/_SUCCESS").touch()
     run = runs.submit(reading("days/{iteration}/"))
-    runs.failure(run)
+    assert NAMES[0] in runs.failure(run)
     assert not has_a_name(runs.cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S11-values-of-rows-reach-the-catalog.md")
+def test_nor_does_a_link(runs):
+    runs.put(f"archive/name={NAMES[0]}/a.parquet", {"n": [1]})
+    (runs.data / "t").symlink_to(f"archive/name={NAMES[0]}")
+    runs.finish(reading("t/"))
+    assert not has_a_name(runs.cluster)
+
+
+@pytest.mark.parametrize("lost", ["disks", "keys"])
+def test_a_run_over_partitions_outlasts_the_loss_of_the_workers(lost, runs):
+    runs.put(f"t/name={NAMES[0]}/a.parquet", {"n": [1]})
+    run, cluster = runs.finish(reading("t/", "SELECT name FROM t")), runs.cluster
+    baton("down", "--dir", cluster.folder)
+    for folder in [node["dir"] for node in cluster.nodes("worker")] if lost == "disks" else [cluster.authority]:
+        shutil.rmtree(folder)
+    cluster.up()
+    assert NAMES[0] in cluster.analyst("op", "--admin").command("table", run, "sinks/out", "--format", "csv").stdout
+    assert not has_a_name(cluster)

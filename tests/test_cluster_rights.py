@@ -256,7 +256,10 @@ def test_a_restriction_holds_at_a_worker_of_an_earlier_release(earlier, tmp_path
         assert submit(cluster, cluster.token("bob"), "his").status == 403
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S9-a-revoked-token-works-again.md")
+STILL_VALID = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S9-a-revoked-token-works-again.md")
+
+
+@STILL_VALID
 def test_an_upgraded_cluster_refuses_a_token_of_no_cluster(earlier, tmp_path, monkeypatch):
     monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
     with SecuredCluster(tmp_path, 2) as cluster:
@@ -264,3 +267,37 @@ def test_an_upgraded_cluster_refuses_a_token_of_no_cluster(earlier, tmp_path, mo
         monkeypatch.undo()
         cluster.up()
         assert answer(cluster, token_of_no_cluster(cluster.authority, "eve")).status == 401
+
+
+@STILL_VALID
+def test_a_worker_of_an_earlier_release_knows_that_all_tokens_have_ended(earlier, tmp_path, monkeypatch):
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with SecuredCluster(tmp_path, 3) as cluster:
+        eve, nodes = cluster.token("eve"), cluster.nodes()
+        catalog, old, *others = [kill(node) for node in nodes]
+        for node in nodes[1:]:
+            shutil.rmtree(node["dir"])
+        monkeypatch.undo()
+        for command in catalog, *others:
+            start(cluster, [BATON, *command[1:]])
+        start(cluster, old)
+        assert answer(cluster, eve).status == 401
+
+
+@STILL_VALID
+def test_a_token_stays_revoked_when_each_half_of_a_fleet_forgets_the_other(tmp_path):
+    with SecuredCluster(tmp_path, 4, BATON_SPARE_MACHINES="0") as cluster:
+        [catalog], workers, eve = cluster.nodes("catalog"), cluster.nodes("worker"), None
+        cluster.command("revoke", "someone")
+        command, *commands = [kill(node) for node in (catalog, *workers)]
+        for half, others in (commands[:2], workers[2:]), (commands[2:], workers[:2]):
+            shutil.rmtree(catalog["dir"])
+            nodes = [start(cluster, words) for words in (command, *half)]
+            admin = forget_in_recovery(cluster, others)
+            if not eve:
+                admin.command("revoke", "eve")
+                eve = cluster.token("eve")
+                admin.command("revoke", "eve")
+                for node in nodes:
+                    kill(node)
+        assert cluster.request("GET", "/v1/runs", eve, worker=2).status == 401

@@ -154,7 +154,6 @@ LEFT_OPEN = pytest.mark.xfail(
 )
 
 
-@LEFT_OPEN
 def test_a_node_whose_user_is_unmapped_refuses_other_unmapped_users(shared):
     cluster, run = shared
     if subprocess.run(["unshare", "--user", "true"], user=42001, cwd="/").returncode:
@@ -174,10 +173,10 @@ def test_an_etcd_that_is_started_by_hand_refuses_another_user(tmp_path):
             assert "etcdserver" not in curl(f"http://{port}/version", "--header", "Host: localhost")
 
 
-@LEFT_OPEN
-def test_a_client_sends_nothing_to_a_user_who_takes_a_workers_port(tmp_path):
+@pytest.mark.parametrize("by_address", [False, pytest.param(True, marks=LEFT_OPEN)])
+def test_a_client_sends_nothing_to_a_user_who_takes_a_workers_port(by_address, tmp_path):
     with Cluster(tmp_path, 2) as cluster:
         baton("down", "--dir", cluster.folder)
-        assert_a_squatter_gets_nothing(
-            cluster.nodes("worker")[0]["address"], lambda: cluster.command("status", "--timeout", 1, check=False)
-        )
+        address = cluster.nodes("worker")[0]["address"]
+        words = "status", "--timeout", 1, "--cluster", address if by_address else cluster.folder
+        assert_a_squatter_gets_nothing(address, lambda: baton(*words, check=False))

@@ -85,19 +85,16 @@ def test_a_run_pauses_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_pat
         assert wait_for("a delivery", lambda: database.query("SELECT n FROM copy")) == [(1,)]
 
 
-WITHOUT_GROUPS = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-closed-run-went-on-delivering.md")
+def delivering(database, folder, *options):
+    url = database.for_secured("claims")["BATON_POSTGRES_CLAIMS"]
+    return SecuredCluster(folder, 2, *options, BATON_POSTGRES_CLAIMS=url)
 
 
-@pytest.mark.parametrize("way", ["stream", "refresh", pytest.param("earlier", marks=WITHOUT_GROUPS)])
+@pytest.mark.parametrize("way", ["stream", "refresh", "earlier"])
 def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request, monkeypatch):
-    def delivering(database):
-        return SecuredCluster(
-            tmp_path, 2, BATON_POSTGRES_CLAIMS=database.for_secured("claims")["BATON_POSTGRES_CLAIMS"]
-        )
-
     if way == "earlier":
         monkeypatch.setitem(baton.__kwdefaults__, "binary", request.getfixturevalue("earlier"))
-    with Postgres() as database, delivering(database) as cluster:
+    with Postgres() as database, delivering(database, tmp_path) as cluster:
         insider, outsider = people(cluster, tmp_path)
         for stream in "open/siu", "open/ticks":
             insider.batch(1, {"name": ["Joe"]}, stream)
@@ -113,6 +110,8 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
         cluster.up()
         insider, _ = people(cluster, tmp_path)
+        if way == "earlier":
+            insider.cluster.command("resume", hers)
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
         insider.cluster.command("status", hers, "--follow")
         insider.batch(2, {"name": ["Joe"]}, "open/ticks")
@@ -124,6 +123,20 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         wait_for("the delivery to end", has_settled)
         assert database.query("SELECT name FROM hers ORDER BY _version") == [("Joe",), ("Eve",)]
         assert database.query("SELECT name FROM his") == [("Joe",)]
+
+
+def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(earlier, tmp_path, monkeypatch):
+    (restricted := tmp_path / "data/open/siu").mkdir(parents=True)
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with Postgres() as database, delivering(database, tmp_path, "--restrict-data", f"{restricted}=siu") as cluster:
+        insider, _ = people(cluster, tmp_path)
+        insider.batch(1, {"name": ["Joe"]}, "open/siu")
+        run = insider.submit(reading("siu/{iteration}/", **table("hers")))
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.up()
+        insider.batch(2, {"name": ["Eve"]}, "open/siu")
+        wait_for("its delivery", lambda: cluster.status(run)["deliveries"][0]["version"] == 2)
 
 
 def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):
@@ -192,7 +205,6 @@ def test_a_table_is_restricted_with_the_place_that_a_link_in_it_leads_to(format,
             assert REFUSED in outsider.refusal("status", run) and REFUSED in refusal(outsider, workflow)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-archived-partitions.md")
 def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(tmp_path):
     (restricted := tmp_path / "data/archive/siu").mkdir(parents=True)
     with SecuredCluster(tmp_path, 2, "--restrict-data", f"{restricted}=siu") as cluster:
@@ -201,7 +213,12 @@ def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(tmp
         for day in range(60):
             link = outsider.root / f"t/day={day}"
             link.symlink_to(shutil.move(link, restricted.parent))
-        assert outsider.column(outsider.finish(reading("t", "SELECT * FROM t WHERE day = 60")), "n") == [60]
+        run = outsider.finish(reading("t", "SELECT * FROM t WHERE day = 60"))
+        assert outsider.column(run, "n") == [60, 60]
+        baton("down", "--dir", cluster.folder)
+        cluster.options += ["--restrict-data", f"{restricted.parent}/day=7=siu"]
+        cluster.up()
+        assert REFUSED in people(cluster, tmp_path)[1].refusal("status", run)
 
 
 @pytest.mark.parametrize(("linked", "rows"), [("t/_delta_log", 2), ("t", 0)], ids=["log", "empty"])

@@ -1,6 +1,6 @@
 # A run that was closed to its owner went on delivering to their database
 
-**State:** fixed for new runs; open for those of earlier releases.
+**State:** fixed.
 
 **Found by:** a second reading of the fix for S3.
 
@@ -10,10 +10,10 @@ its new rows still arrived in their table.
 **Cause.** Rights were checked for requests, and delivery makes none.
 
 **Fix.** A submission stores its client's groups. Before each page is delivered, they are held against the cluster's restrictions and all that the run
-has read. If they fall short, delivery waits and says why.
+has read. If they fall short, delivery waits and says why. Earlier releases stored no groups, but only the restrictions that the submitter had met. Any other stops such a run.
 
-**Test.** `tests/test_real_sources.py::test_a_run_delivers_only_what_its_submitter_may_read`. Its case `earlier` is a strict xfail.
+**Test.** `tests/test_real_sources.py::test_a_run_delivers_only_what_its_submitter_may_read`. The next test is its control.
 
 **Cost.** One more read of the run's record for each page. If a restriction gets other groups, the runs of the old ones stop delivering until a `resume`.
 
-**Left.** Earlier releases stored no groups, and an outsider's run cannot be told from an insider's. The changelog says to cancel such runs.
+In a run of an earlier release that holds for insiders and admins too, and for an old restriction that it met only through a lake's catalog.

@@ -1,13 +1,15 @@
-# A CSV file's first row can still reach the catalog
+# A CSV file's first row could still reach the catalog
 
-**State:** open.
+**State:** fixed.
 
 **Found by** the review of [the fix for S11](R2-S11-values-of-rows-reach-the-catalog.md).
 
 **How it showed.** `arson.csv` had no header, and began with `Zabrowski,arson`. The workflow only counted its rows, and the catalog's files had the name.
 
-**Cause.** `knows_header` in `submission/src/values.rs` takes any word of the workflow's text, here one of the path, for a reference to a column.
+**Cause.** `knows_header` in `submission/src/values.rs` took any word of the workflow's text, here one of the path, for a reference to a column.
 
-**Fix.** None has been tried.
+**Fix.** The guess is gone: any CSV file's first row may be values.
 
-**Test.** `tests/test_catalog_values.py::test_nor_one_that_has_a_word_of_its_path`, expected to fail.
+**Test.** `tests/test_catalog_values.py::test_nor_one_that_has_a_word_of_its_path`.
+
+**Cost.** Every submission with a CSV file takes a write on each machine.

@@ -108,10 +108,7 @@ def test_a_history_goes_on_through_a_rolling_upgrade_and_the_backups_of_both_rel
             assert (rows[: len(before[run][0])], amendments) == before[run]
 
 
-UNRECORDED = pytest.mark.xfail(strict=True, reason="a known issue: R2-N-backups-a-left-out-run-was-called-deleted")
-
-
-@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=UNRECORDED)])
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_one(is_deleted, earlier, tmp_path):
     feed(data := tmp_path / "data", 1)
     with fleet_of(earlier, tmp_path / "old") as old:
@@ -129,5 +126,8 @@ def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_
         assert (old.command("backup", "--to", place, check=False).returncode == 0) == is_deleted
     with fleet_of(BATON, tmp_path / "new") as new:
         assert answer(new, "restore", "--from", place)["runs"] == 1
-        new.command("restore", "--from", place, "--backup", 1)
+        older = "restore", "--from", place, "--backup", 1
+        refused = new.command(*older, check=False)
+        assert refused.returncode == 1 and "--add lost" in refused.stderr
+        new.command(*older, "--add", "sound" if is_deleted else "lost")
         assert new.command("status", "lost", check=False).returncode if is_deleted else counts(new, "lost") == [0]

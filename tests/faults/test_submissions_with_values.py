@@ -1,4 +1,4 @@
-"""A submission that is kept out of the catalog outlasts as many machines as one that is in it."""
+"""A submission that may have values of rows outlasts as many machines as any other."""
 
 import pytest
 
@@ -22,10 +22,7 @@ def test_every_machine_gets_a_submission_with_partitions(tmp_path):
         wait_for("them again", lambda: all(find(worker.dir, f"**/*{uid}*") for worker in fleet.workers))
 
 
-ONLY_ON_DISKS = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-runs-a-submission-is-lost-with-all-disks.md")
-
-
-@pytest.mark.parametrize("file", ["t/a.csv", pytest.param("t/year=2026/a.csv", marks=ONLY_ON_DISKS)])
+@pytest.mark.parametrize("file", ["t/a.csv", "t/year=2026/a.csv"])
 def test_a_run_is_computed_again_after_the_loss_of_all_workers_disks(tmp_path, file):
     workflow = write(tmp_path, {file: "n\n7\n"}, "SELECT n FROM t", {"path": "t/"})
     with Fleet(tmp_path, 3, members=1, threads=1) as fleet:

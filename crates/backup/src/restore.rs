@@ -16,7 +16,9 @@ use tokio::sync::Semaphore;
 use crate::{FILES_AT_ONCE, Outcome, Place, RUNS_AT_ONCE, root::Contents, uids};
 
 /// Restores the backup with this number, or the newest. A run that it lacks, or whose blobs are damaged, is among the failures, and keeps no other back.
-pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Result<Outcome> {
+///
+/// A newer backup of format 1 does not say whether a run that it lacks was deleted or left out. Of those, only the `undeleted` are added.
+pub async fn restore(client: &Client, place: &Place, number: Option<u64>, undeleted: &[String]) -> Result<Outcome> {
     let backups = place.backups().await?;
     let (oldest, &newest) =
         backups.first().zip(backups.last()).with_context(|| format!("there is no backup in {}", place.name))?;
@@ -25,6 +27,9 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
     let unreadable = || format!("backup {} cannot be read; --backup chooses another", outcome.backup);
     let root = place.read_root(outcome.backup).await.with_context(unreadable)?;
     let mut contents: Contents = place.read_json(root.contents).await.with_context(unreadable)?;
+    for id in undeleted {
+        ensure!(contents.runs.contains_key(id), "backup {} has no run {id}", outcome.backup);
+    }
     let backup = BackupName { number: outcome.backup, contents: root.contents };
     let mut newer = None;
     if let Some(begun) = client.restored_backup().await?.filter(|begun| begun.contents != backup.contents) {
@@ -71,6 +76,14 @@ pub async fn restore(client: &Client, place: &Place, number: Option<u64>) -> Res
         if newer.as_ref().is_some_and(|newer| newer.rules_out(&run.id, &uid)) {
             return Ok(false);
         } else if uids::in_cluster(client, &run.id).await?.is_none() {
+            if newer.as_ref().is_some_and(|newer| newer.is_silent_on(&run.id)) && !undeleted.contains(&run.id) {
+                ensure!(
+                    !undeleted.is_empty(),
+                    "the newer backup lacks it, and does not say whether it was deleted; if it was not, give --add {}",
+                    run.id
+                );
+                return Ok(false);
+            }
             stream::iter(files).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, restore_file).await?;
         }
         anyhow::Ok(client.restore_run(record).await?)

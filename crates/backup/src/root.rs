@@ -29,6 +29,11 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
+    /// Whether it lacks this run, and does not say why.
+    pub fn is_silent_on(&self, id: &str) -> bool {
+        self.uids.is_none() && !self.runs.contains_key(id) && !self.left_out.contains_key(id)
+    }
+
     /// Whether the cluster is known to have been without this run.
     pub fn rules_out(&self, id: &str, uid: &str) -> bool {
         self.uids.as_ref().is_some_and(|uids| uids.get(id).is_none_or(|had| had != uid))

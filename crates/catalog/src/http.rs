@@ -8,14 +8,13 @@ use axum::{
     extract::{DefaultBodyLimit, Request},
     middleware,
 };
-use baton_host::{PortLimits, Slot};
-use baton_http::{Server, Sites};
+use baton_host::{PortLimits, Slot, owner::check_listener};
+use baton_http::{Server, Sites, check_dialled};
 use baton_security::Credentials;
-use hyper_util::client::legacy::connect::{Connection, HttpInfo};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsConnector;
-use tower::{BoxError, util::MapResultLayer};
+use tower::util::MapResultLayer;
 
 use crate::{MAX_TRANSACTION_BYTES, Options};
 
@@ -72,7 +71,7 @@ impl Http {
         // A proxy in the environment is meant for the internet, and might also resend a write.
         let builder = reqwest::Client::builder().no_proxy().tcp_nodelay(true).read_timeout(CALL_WITHIN);
         let builder = builder.pool_idle_timeout(baton_http::CLIENT_IDLE_TIMEOUT);
-        let builder = builder.connector_layer(MapResultLayer::new(check_listener));
+        let builder = builder.connector_layer(MapResultLayer::new(|dialled| check_dialled(dialled, check_listener)));
         let config = credentials.map(Credentials::catalog_config);
         let builder = config.iter().cloned().fold(builder, |builder, config| builder.use_preconfigured_tls(config));
         let tls = config.map(|mut config| {
@@ -91,13 +90,6 @@ impl Http {
         let launcher = Address { port: member.port.checked_add(Port::Launchers as u16)?, ..member.clone() };
         self.client.get(self.url(launcher, REPORT_PATH)).timeout(REPORT_WITHIN).send().await.ok()?.json().await.ok()
     }
-}
-
-fn check_listener<C: Connection>(dialled: Result<C, BoxError>) -> Result<C, BoxError> {
-    let (connection, mut extras) = (dialled?, axum::http::Extensions::new());
-    connection.connected().get_extras(&mut extras);
-    baton_host::owner::check_listener(extras.get::<HttpInfo>().ok_or("the connection was reset")?.remote_addr())?;
-    Ok(connection)
 }
 
 pub(crate) fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {

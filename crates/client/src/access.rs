@@ -25,9 +25,16 @@ pub struct Access {
     pub(crate) authorization: Option<HeaderValue>,
     /// When the token says that it works, in milliseconds since 1970.
     pub(crate) dates: Option<Range<u64>>,
+    /// The user whose alone the cluster is. Any other may have taken a dead worker's port.
+    pub(crate) owner: Option<u32>,
 }
 
 impl Access {
+    /// For an open cluster that is only for this user of the host.
+    pub(crate) fn owned_by(user: u32) -> Self {
+        Self { owner: Some(user), ..Self::default() }
+    }
+
     /// Trusts the certificate at `authority`, and has no token: enough to ask a worker whether it is ready.
     pub fn trusting(authority: &Path) -> Result<Self, Error> {
         let tls = baton_security::client_config(authority).map_err(|error| Error::Access(format!("{error:#}")))?;

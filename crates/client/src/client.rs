@@ -71,7 +71,12 @@ impl Client {
     /// A client of workers that are known not to be secured, whatever the environment says of another cluster.
     pub fn plain(addresses: &str, give_up_after: Duration) -> Result<Self, Error> {
         let nodes = Arc::new(Mutex::new(Nodes::parse(addresses)?));
-        Ok(Self { transport: Transport::new(Access::default()), nodes, holders: Arc::default(), give_up_after })
+        Ok(Self {
+            transport: Transport::new(Access::owned_by(baton_host::owner::own_user())),
+            nodes,
+            holders: Arc::default(),
+            give_up_after,
+        })
     }
 
     /// Returns once the submission is durable.

@@ -22,6 +22,7 @@ struct ClusterFile {
     nodes: Vec<ListedNode>,
     ca: Option<PathBuf>,
     token_file: Option<PathBuf>,
+    insecure: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -65,7 +66,13 @@ impl Nodes {
     /// How they are spoken to.
     pub fn access(&self, identity: Identity) -> Result<Access, Error> {
         let Some(file) = &self.file else { return Access::of(identity) };
-        let ClusterFile { ca, token_file, .. } = read(file)?;
+        let ClusterFile { ca, token_file, insecure, nodes } = read(file)?;
+        if ca.is_none() && insecure == Some(false) {
+            // Root may have written the file, or have added a worker.
+            let paths = nodes.iter().map(|node| &node.dir);
+            let mut owners = [file].into_iter().chain(paths).filter_map(|path| Some(path.metadata().ok()?.uid()));
+            return Ok(Access::owned_by(owners.find(|&user| user != 0).unwrap_or_else(baton_host::owner::own_user)));
+        }
         let beside_file = |path| file.with_file_name("").join::<PathBuf>(path);
         Access::listed(ca.map(beside_file), identity.token, token_file.map(beside_file))
     }

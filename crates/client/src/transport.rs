@@ -14,6 +14,7 @@ use reqwest::{
     header::{AUTHORIZATION, HeaderMap},
 };
 use tokio::time::{Instant, sleep, timeout};
+use tower::util::MapResultLayer;
 
 use crate::{Access, Error, origins::Origins};
 
@@ -84,6 +85,10 @@ impl Transport {
             .tcp_keepalive_interval(Duration::from_secs(1))
             .tcp_keepalive_retries(8)
             .default_headers(HeaderMap::from_iter(access.authorization.map(|value| (AUTHORIZATION, value))));
+        let builder = access.owner.into_iter().fold(builder, |builder, owner| {
+            let check = move |address| baton_host::owner::check_listener_is(owner, address);
+            builder.connector_layer(MapResultLayer::new(move |dialled| baton_http::check_dialled(dialled, check)))
+        });
         let (builder, scheme) = match access.tls {
             Some(tls) => (builder.use_preconfigured_tls(tls), "https"),
             None => (builder, "http"),

@@ -1,6 +1,7 @@
 //! Where submissions are kept. One cannot be made again. A small one is a mirrored key, which is written together with the run's
 //! record. A large one, or one with values of rows, is an
-//! [irreplaceable](baton_protocol::checkpoint::FileName::irreplaceable) file of its run.
+//! [irreplaceable](baton_protocol::checkpoint::FileName::irreplaceable) file of its run. The catalog has a small one with values too, but
+//! encrypted, so that its run can be computed again when every worker has lost its disk.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -45,6 +46,7 @@ impl SubmissionStore {
             // As with the catalog's mirrors, whichever machines survive can then go on.
             if bytes.len() <= MOST_SUBMISSION_BYTES && record.is_listed() {
                 self.store.offer_to_all(&record.run, record.large_submission_file(), bytes.clone());
+                return Ok(fleet.host.cipher.encrypt(&submission_key(record.facts.submission), bytes).into());
             }
             return Ok(Bytes::new());
         } else if fleet.is_alone() && !fleet.reaches_another().await {
@@ -89,9 +91,10 @@ impl SubmissionStore {
 
     /// The submission, if the catalog has it.
     pub async fn read(&self, digest: Digest) -> Result<Option<Bytes>, Unavailable> {
-        let (_, mut slots) = self.registry.gate.read_slots(&[Range::key(&submission_key(digest))]).await?;
+        let key = submission_key(digest);
+        let (_, mut slots) = self.registry.gate.read_slots(&[Range::key(&key)]).await?;
         let bytes = match slots.pop_first().and_then(|(_, slot)| slot.newest.or(slot.confirmed)) {
-            Some(whole) => whole,
+            Some(whole) => self.registry.fleet.host.cipher.decrypt(&key, &whole).map_or(whole, Bytes::from),
             None => pieces::read(&*self.registry.fleet.catalog, digest).await?,
         };
         Ok(Some(bytes).filter(|bytes| Digest::of(bytes) == digest))

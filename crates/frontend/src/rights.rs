@@ -12,6 +12,9 @@ use crate::{
     unavailable,
 };
 
+/// Before it, a submission without groups may be anyone's.
+const FIRST_EDITION_WITH_GROUPS: u32 = 3;
+
 impl Worker {
     /// The revocations that this worker has heard of.
     pub async fn known_revocations(&self) -> Revocations {
@@ -78,11 +81,17 @@ impl Worker {
 
     async fn has_right_to_deliver(&self, record: &RunRecord) -> Result<bool, Refusal> {
         let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        let Some(groups) = submission.groups.as_deref() else { return Ok(true) };
+        if submission.groups.is_none() && submission.definition.edition >= FIRST_EDITION_WITH_GROUPS {
+            return Ok(true);
+        }
         let mut all = Restrictions::clone(&self.clearance.restrictions);
         for (_, theirs) in self.restrictions_of_others(&self.clearance.restrictions).await? {
             all.add(&theirs);
         }
+        if submission.groups.is_none() {
+            all.remove_met_at_submission(&record.facts.sources);
+        }
+        let groups = submission.groups.as_deref().unwrap_or_default();
         let are_met = |restrictions: Restrictions| {
             let clearance = Clearance { restrictions: restrictions.into(), groups: Some(groups.into()) };
             clearance.meets_all(&record.facts.sources, &record.real_places)

@@ -63,6 +63,8 @@ pub struct Host {
     pub network: Arc<dyn Network>,
     /// The node's own folder, which is [`watched`].
     pub disk: Arc<dyn Disk>,
+    /// Its fleet's.
+    pub cipher: baton_security::Cipher,
 }
 
 impl Host {

@@ -34,8 +34,10 @@ impl Host {
     ) -> io::Result<(Host, mpsc::Receiver<(Socket, Slot)>)> {
         let disk = Folder::open(dir)?;
         let runtime = Arc::new(Threads { tasks: Handle::current(), pool: Pool::start(threads.max(1)) });
+        let cipher = credentials.as_deref().map(Credentials::cipher).unwrap_or_default();
         let (network, clients) = Tcp::start(listener, credentials);
-        Ok((Host { disk: watched(Arc::new(disk), runtime.clone()), runtime, network: Arc::new(network) }, clients))
+        let disk = watched(Arc::new(disk), runtime.clone());
+        Ok((Host { disk, runtime, network: Arc::new(network), cipher }, clients))
     }
 }
 

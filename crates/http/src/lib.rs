@@ -4,6 +4,7 @@
 //! large. How many connections there may be is decided below this, by the port's [`Slot`]s. Each request carries its
 //! connection's slot as the extension `Arc<Slot>`, so that the routes can sign it in.
 
+mod dialled;
 mod sites;
 
 use std::{future::ready, sync::Arc, time::Duration};
@@ -31,6 +32,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 
 pub use crate::sites::Sites;
+pub use dialled::check_dialled;
 
 /// How long a client may take over a request's head, which includes any idle time before it; over its body; and to take
 /// the next bytes of an answer.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bounds::{MAX_RESTRICTED_BY_BYTES, MAX_SOURCE_BYTES},
-    real_places::RealPlaces,
+    real_places::{RealPlaces, covers},
     view::Refusal,
 };
 
@@ -243,6 +243,13 @@ impl Restrictions {
         found
     }
 
+    /// Removes those that the submitter of a run with these sources is known to have met.
+    pub fn remove_met_at_submission(&mut self, sources: &Sources) {
+        for list in [&mut self.data, &mut self.connections] {
+            list.retain(|it| !sources.restricted_by.iter().any(|name| Path::new(name) == Path::new(&it.name)));
+        }
+    }
+
     /// Adds those that it lacks, and tells whether there were any.
     pub fn add(&mut self, other: &Self) -> bool {
         let mut has_grown = false;
@@ -262,7 +269,7 @@ impl Restriction {
 
     /// Whether it lies above `place`, or within it.
     fn overlaps(&self, place: &Path) -> bool {
-        [&self.name, &self.real_name].iter().any(|name| place.starts_with(name) || Path::new(name).starts_with(place))
+        [&self.name, &self.real_name].iter().any(|name| place.starts_with(name) || covers(place, Path::new(name)))
     }
 }
 

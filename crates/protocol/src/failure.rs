@@ -60,9 +60,9 @@ pub struct Failure {
 }
 
 impl Failure {
-    /// `summary` must hold no data, and `message` may.
+    /// `summary` must hold no data but in paths, and `message` may.
     pub fn new(summary: &str, message: &str) -> Self {
-        Self { summary: summary.into(), message: message.into() }
+        Self { summary: without_partitions(summary).into(), message: message.into() }
     }
 
     /// An error in evaluating a query, of which only the message is known.
@@ -101,6 +101,15 @@ impl fmt::Debug for Failure {
 /// A message without the row that it quotes, which may be any of those that fail.
 pub fn without_row(message: &str) -> &str {
     message.split_once(IN_THE_ROW).map_or(message, |(cause, _)| cause)
+}
+
+/// A folder such as `name=Ann/` holds a column's value.
+fn without_partitions(text: &str) -> String {
+    let parts = text.split_inclusive('/').flat_map(|part| match part.split_once('=') {
+        Some((column, _)) if part.ends_with('/') => [column, "=*/"],
+        _ => [part, ""],
+    });
+    parts.collect()
 }
 
 /// The start of a message, such as ``step `scored` ``. The engine puts that before whatever a library has said.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::MAX_SOURCE_BYTES;
 
 /// Files and folders, of which none is within another. Too many give way to folders that hold them, which can only
-/// keep more readers out.
+/// keep more readers out. Partitions first give way to a name such as `day=`, which stands for all those of its column in that folder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RealPlaces(pub(crate) BTreeSet<PathBuf>);
 
@@ -20,7 +20,11 @@ impl RealPlaces {
     pub fn add(&mut self, places: impl IntoIterator<Item = impl AsRef<Path>>) {
         self.insert(places.into_iter().map(|place| place.as_ref().into()));
         while serde_json::to_vec(&self.0).expect("the paths are made of text").len() > MAX_SOURCE_BYTES {
-            self.insert(self.fullest_folders());
+            let folders = self.fullest_folders();
+            let columns = Vec::from_iter(self.iter().filter_map(|place| {
+                column_of(place.ancestors().find(|it| it.parent().is_some_and(|it| folders.contains(it)))?)
+            }));
+            if columns.is_empty() { self.insert(folders) } else { self.insert(columns) }
         }
     }
 
@@ -34,7 +38,7 @@ impl RealPlaces {
         // What is within a folder comes right after it.
         let mut outer: Option<PathBuf> = None;
         self.0.retain(|place| {
-            let is_within = outer.as_ref().is_some_and(|outer| place.starts_with(outer));
+            let is_within = outer.as_ref().is_some_and(|outer| covers(outer, place));
             if !is_within {
                 outer = Some(place.clone());
             }
@@ -43,16 +47,36 @@ impl RealPlaces {
     }
 
     /// Those in which the most places part ways, such as the one that holds a stream's batches.
-    fn fullest_folders(&self) -> Vec<PathBuf> {
+    fn fullest_folders(&self) -> BTreeSet<PathBuf> {
         let mut partings = BTreeMap::<&Path, usize>::new();
         for (one, next) in self.iter().zip(self.iter().skip(1)) {
             *partings.entry(one.ancestors().find(|it| next.starts_with(it)).unwrap_or(Path::new(""))).or_default() += 1;
         }
         let Some(&most) = partings.values().max() else {
-            return Vec::from_iter(self.iter().filter_map(Path::parent).map(PathBuf::from));
+            return BTreeSet::from_iter(self.iter().filter_map(Path::parent).map(PathBuf::from));
         };
         partings.into_iter().filter(|(_, count)| *count == most).map(|(folder, _)| folder.into()).collect()
     }
+}
+
+/// Whether `path` is at or within one of the [`RealPlaces`].
+pub(crate) fn covers(place: &Path, path: &Path) -> bool {
+    path.starts_with(place) || path.ancestors().any(|it| column_of(it).is_some_and(|column| column == place))
+}
+
+/// `t/day=` for `t/day=7`.
+fn column_of(partition: &Path) -> Option<PathBuf> {
+    let (column, value) = partition.file_name()?.to_str()?.split_once('=')?;
+    (!value.is_empty()).then(|| partition.with_file_name(format!("{column}=")))
+}
+
+#[test]
+fn too_many_partitions_give_way_to_their_column_alone() {
+    let mut places = RealPlaces::default();
+    (1..1000).for_each(|day| places.add([format!("/mnt/day={day}/a.parquet")]));
+    let [place] = Vec::from_iter(places.iter())[..] else { panic!("{places:?}") };
+    let paths = ["/mnt/day=7", "/mnt/day=7/a.parquet", "/mnt/siu", "/mnt/days=7", "/mnt/siu/day=7"];
+    assert_eq!(paths.map(|path| covers(place, Path::new(path))), [true, true, false, false, false]);
 }
 
 #[test]

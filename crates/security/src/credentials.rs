@@ -21,7 +21,7 @@ use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
 use x509_cert::{Certificate, der::Decode};
 
-use crate::{BadToken, Bearer, DatagramKeys, explain, now_ms, tls};
+use crate::{BadToken, Bearer, Cipher, DatagramKeys, explain, now_ms, tls};
 
 const PEER_PROTOCOL: &[u8] = b"baton-peer";
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(30);
@@ -132,6 +132,11 @@ impl Credentials {
     /// For the failure detector's probes.
     pub fn datagrams(&self) -> &DatagramKeys {
         &self.datagrams
+    }
+
+    /// Its secret is the key that checks tokens, which every machine has and no client gets.
+    pub fn cipher(&self) -> Cipher {
+        Cipher::new(&self.token_key)
     }
 
     /// For etcd, which reads them itself.

@@ -4,12 +4,14 @@
 //! fleet, and check others' certificates and tokens, but make neither. No type that holds a secret has a `Debug`.
 
 mod authority;
+mod cipher;
 mod credentials;
 mod datagram;
 mod tls;
 mod token;
 
 pub use authority::Authority;
+pub use cipher::Cipher;
 pub use credentials::{Accepted, Credentials, Files};
 pub use datagram::DatagramKeys;
 pub use tls::{client_config, explain};

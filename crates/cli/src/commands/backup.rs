@@ -32,6 +32,9 @@ pub struct RestoreArgs {
     /// The number that `baton backup` printed [default: the newest]
     #[arg(long, value_name = "N")]
     backup: Option<u64>,
+    /// The runs that a newer backup, made by an earlier release, has left out. Any others that it lacks count as deleted
+    #[arg(long, value_name = "RUN", num_args = 1.., requires = "backup")]
+    add: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -49,7 +52,8 @@ pub async fn backup(args: BackupArgs, format: Format) -> Result<()> {
 }
 
 pub async fn restore(args: RestoreArgs, format: Format) -> Result<()> {
-    let outcome = baton_backup::restore(&args.cluster.client()?, &Place::open(&args.from)?, args.backup).await?;
+    let outcome =
+        baton_backup::restore(&args.cluster.client()?, &Place::open(&args.from)?, args.backup, &args.add).await?;
     for id in &outcome.deleted_runs {
         show::note(format_args!("{id} has been deleted since this backup, and stays so"));
     }

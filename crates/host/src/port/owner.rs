@@ -7,7 +7,8 @@ use std::{
     fs,
     io::{self, Read},
     net::{IpAddr, SocketAddr},
-    sync::OnceLock,
+    path::PathBuf,
+    sync::{LazyLock, OnceLock},
 };
 
 use socket2::{Socket, Type};
@@ -19,13 +20,23 @@ const REFUSAL: &[u8] = b"HTTP/1.1 403 Forbidden\r\nconnection: close\r\ncontent-
     {\"forbidden\": \"this cluster is only for the user who started it; a shared one needs `baton up --secure`\"}";
 
 static OWNER: OnceLock<u32> = OnceLock::new();
+/// The one name that the kernel gives to all the users that this user namespace does not map, if there are any.
+static UNMAPPED: LazyLock<Option<u32>> = LazyLock::new(|| {
+    fs::read_to_string("/proc/self/uid_map").ok().filter(|map| !map.contains(&u32::MAX.to_string()))?;
+    fs::read_to_string("/proc/sys/kernel/overflowuid").ok()?.trim().parse().ok()
+});
 /// Whether netlink has ever told of a socket.
 static HAS_ANSWERED: OnceLock<()> = OnceLock::new();
 
 /// From now on this process talks over loopback only to its own user, and to root, who could read its files anyway.
 pub fn keep_to_owner() {
+    OWNER.get_or_init(own_user);
+}
+
+/// The user that this process runs as.
+pub fn own_user() -> u32 {
     // SAFETY: `geteuid` only reads.
-    OWNER.get_or_init(|| unsafe { libc::geteuid() });
+    unsafe { libc::geteuid() }
 }
 
 /// Fails, and tells the caller why, if an accepted connection is another user's.
@@ -41,31 +52,47 @@ pub async fn check_caller(stream: &mut TcpStream) -> io::Result<()> {
 
 /// Fails if another user listens where a node has just been dialled, having taken the port while that was down.
 pub fn check_listener(address: SocketAddr) -> io::Result<()> {
-    match OWNER.get() {
-        Some(&owner) if address.ip().to_canonical().is_loopback() => {
-            check_user(owner, address, (address.ip(), 0).into()).map_err(|error| match error.kind() {
-                io::ErrorKind::InvalidData => io::Error::new(io::ErrorKind::ConnectionRefused, error),
-                _ => error,
-            })
-        }
-        _ => Ok(()),
+    OWNER.get().map_or(Ok(()), |&owner| check_listener_is(owner, address))
+}
+
+/// The same for a client, which may be root's, of a cluster that is only for this `owner`.
+pub fn check_listener_is(owner: u32, address: SocketAddr) -> io::Result<()> {
+    if !address.ip().to_canonical().is_loopback() {
+        return Ok(());
     }
+    check_user(owner, address, (address.ip(), 0).into()).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => io::Error::new(io::ErrorKind::ConnectionRefused, error),
+        _ => error,
+    })
 }
 
 /// For the socket at `local` that is connected to `remote`, or that listens if the port of that is 0.
 fn check_user(owner: u32, local: SocketAddr, remote: SocketAddr) -> io::Result<()> {
     let [local, remote] = [local, remote].map(|address| SocketAddr::new(address.ip().to_canonical(), address.port()));
     match user_by_netlink(local, remote).or_else(|_| user_by_table(local, remote))? {
-        Some(user) if user == owner || user == 0 => Ok(()),
-        Some(user) => {
+        Some((user, inode))
+            if user == 0
+                || ([owner, own_user()].contains(&user) && (Some(user) != *UNMAPPED || is_in_sight(inode))) =>
+        {
+            Ok(())
+        }
+        Some((user, _)) => {
             Err(io::Error::new(io::ErrorKind::InvalidData, format!("{local} belongs to another user ({user})")))
         }
         None => Err(io::ErrorKind::ConnectionReset.into()),
     }
 }
 
-/// See sock_diag(7). A socket that its process has closed has no inode, and only seems to be root's.
-fn user_by_netlink(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
+/// Whether a process holds this socket whose descriptors this one may see, which takes the same user and namespace.
+fn is_in_sight(inode: u32) -> bool {
+    let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let socket = PathBuf::from(format!("socket:[{inode}]"));
+    let mut descriptors = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
+    descriptors.any(|descriptor| fs::read_link(descriptor).is_ok_and(|target| target == socket))
+}
+
+/// The socket's user and inode; see sock_diag(7). A socket that its process has closed has no inode, and only seems to be root's.
+fn user_by_netlink(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<(u32, u32)>> {
     const REQUEST_BYTES: u32 = 72;
     const SOCK_DIAG_BY_FAMILY: u16 = 20;
     const LOOPBACK_INTERFACE: u32 = 1;
@@ -100,11 +127,11 @@ fn user_by_netlink(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u
     HAS_ANSWERED.get_or_init(|| ());
     let [user, inode] = [20, 21].map(|word| u32::from_ne_bytes(reply.as_chunks().0[word]));
     // In place of a connection that is gone, the kernel gives a listener on its port.
-    Ok((reply[22..24] == remote.port().to_be_bytes() && inode != 0).then_some(user))
+    Ok((reply[22..24] == remote.port().to_be_bytes() && inode != 0).then_some((user, inode)))
 }
 
 /// The same from the list of all sockets, which takes milliseconds. Some kernels and sandboxes have nothing else.
-fn user_by_table(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32>> {
+fn user_by_table(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<(u32, u32)>> {
     let address = |text: &str| {
         let (ip, port) = text.split_once(':')?;
         let word = |at: usize| Some(u32::from_str_radix(ip.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
@@ -124,20 +151,20 @@ fn user_by_table(local: SocketAddr, remote: SocketAddr) -> io::Result<Option<u32
             0 => far.port() == 0 && near.port() == local.port() && (near == local || near.ip().is_unspecified()),
             _ => (near, far) == (local, remote),
         };
-        user.parse().ok().filter(|_| is_it && inode != "0")
+        user.parse().ok().zip(inode.parse().ok()).filter(|_| is_it && inode != "0")
     }))
 }
 
 #[test]
 fn a_socket_has_a_user_only_while_a_process_holds_it() {
-    // SAFETY: `geteuid` only reads.
-    let own = Some(unsafe { libc::geteuid() });
+    let own = Some(own_user());
     for user in [user_by_netlink, user_by_table] {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let server = listener.local_addr().unwrap();
         let stream = std::net::TcpStream::connect(server).unwrap();
         let client = stream.local_addr().unwrap();
-        assert_eq!([user(server, (server.ip(), 0).into()).unwrap(), user(client, server).unwrap()], [own; 2]);
+        let found = [user(server, (server.ip(), 0).into()), user(client, server)];
+        assert_eq!(found.map(|it| it.unwrap().unzip().0), [own; 2]);
         assert_eq!(user(server, (server.ip(), 1).into()).unwrap(), None);
         drop(stream);
         assert_eq!(user(client, server).unwrap(), None);

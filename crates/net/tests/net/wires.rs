@@ -117,7 +117,12 @@ impl Wires {
         self.mailboxes.lock().insert(address.into(), sender);
         let (incoming, datagrams, (tasks, random)) = (incoming.into(), datagrams.into(), Default::default());
         let machine = Arc::new(Machine { wires: self.clone(), incoming, datagrams, tasks, random });
-        let host = Host { runtime: machine.clone(), network: machine.clone(), disk: Arc::new(NoDisk) };
+        let host = Host {
+            runtime: machine.clone(),
+            network: machine.clone(),
+            disk: Arc::new(NoDisk),
+            cipher: Default::default(),
+        };
         let echo = Arc::new(Echo::default());
         let peers = Peers::start(host, own_id.into(), echo.clone());
         peers.set_members(["a", "b"].into_iter().map(|name| (name.into(), name)));

@@ -54,7 +54,12 @@ impl Process {
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
-        Host { runtime: self.clone(), network: self.clone(), disk: watched(self.clone(), self.clone()) }
+        Host {
+            runtime: self.clone(),
+            network: self.clone(),
+            disk: watched(self.clone(), self.clone()),
+            cipher: Default::default(),
+        }
     }
 }
 
