@@ -284,20 +284,41 @@ def test_a_worker_of_an_earlier_release_knows_that_all_tokens_have_ended(earlier
         assert answer(cluster, eve).status == 401
 
 
-@STILL_VALID
 def test_a_token_stays_revoked_when_each_half_of_a_fleet_forgets_the_other(tmp_path):
     with SecuredCluster(tmp_path, 4, BATON_SPARE_MACHINES="0") as cluster:
         [catalog], workers, eve = cluster.nodes("catalog"), cluster.nodes("worker"), None
         cluster.command("revoke", "someone")
         command, *commands = [kill(node) for node in (catalog, *workers)]
-        for half, others in (commands[:2], workers[2:]), (commands[2:], workers[:2]):
+        for half, others in (commands[2:], workers[:2]), (commands[:2], workers[2:]):
             shutil.rmtree(catalog["dir"])
             nodes = [start(cluster, words) for words in (command, *half)]
             admin = forget_in_recovery(cluster, others)
             if not eve:
-                admin.command("revoke", "eve")
+                wait_for("an opening", lambda it=admin: it.command("revoke", "eve", check=False).returncode == 0)
                 eve = cluster.token("eve")
-                admin.command("revoke", "eve")
+                cluster.analyst("op", "--admin").command("revoke", "eve")
                 for node in nodes:
                     kill(node)
-        assert cluster.request("GET", "/v1/runs", eve, worker=2).status == 401
+        assert answer(cluster, eve).status == 401
+
+
+def test_a_copy_takes_the_tokens_of_its_ancestors_unless_it_could_not_revoke_them(tmp_path):
+    def copy_to(cluster, name):
+        baton("down", "--dir", cluster.folder)
+        shutil.copytree(cluster.folder, tmp_path / name / "cluster")
+
+    with SecuredCluster(tmp_path, 2) as first:
+        copy_to(first, "second")
+        for _ in range(5):
+            baton("down", "--dir", first.folder)
+            first.up()
+        first.command("revoke", "ann")
+        ann = first.token("ann")
+        with SecuredCluster(tmp_path / "second", 2) as second:
+            second.command("revoke", "ann")
+            answers, bob = [answer(second, ann).status], second.token("bob")
+            copy_to(second, "third")
+            second.up()
+            with SecuredCluster(tmp_path / "third", 2) as third:
+                answers += [answer(third, bob).status, answer(second, third.token("eve")).status]
+        assert answers == [401, 200, 401]

@@ -85,6 +85,19 @@ def test_a_run_pauses_when_a_refresh_finds_the_rows_of_runs_in_its_table(tmp_pat
         assert wait_for("a delivery", lambda: database.query("SELECT n FROM copy")) == [(1,)]
 
 
+def test_a_run_without_files_does_not_read_its_data_root(tmp_path):
+    (restricted := tmp_path / "data/siu").mkdir(parents=True)
+    with SecuredCluster(tmp_path, 2, "--restrict-data", f"{restricted}=siu") as cluster:
+        admin, outsider = SmallRuns(cluster, tmp_path), SmallRuns(cluster.analyst("bob"), tmp_path)
+        for folder in "open", "siu":
+            admin.put(f"{folder}/a.parquet", ROWS)
+        plain, secret = [{"run": admin.finish(reading(it)), "table": "sinks/out"} for it in ("open/", "siu/")]
+        run = outsider.finish(reading(plain))
+        outsider.cluster.command("status", outsider.fork(run, 1), "--follow")
+        assert REFUSED in refusal(outsider, reading(secret))
+        assert REFUSED in outsider.refusal("status", admin.fork(admin.finish(reading(secret)), 1))
+
+
 def delivering(database, folder, *options):
     url = database.for_secured("claims")["BATON_POSTGRES_CLAIMS"]
     return SecuredCluster(folder, 2, *options, BATON_POSTGRES_CLAIMS=url)

@@ -21,13 +21,11 @@ A token that is made for a copy of a cluster names that copy, unless its catalog
 **Cost.** No token can be made without a catalog quorum. After such an opening everyone needs a new token, even if
 the catalog's disk was current, as nothing can show that.
 
-**Left.** Each has a strict xfail at the end of `tests/test_cluster_rights.py`.
+**Left.** Each has a strict xfail in `tests/test_cluster_rights.py`.
 
 - A cluster of an earlier release takes tokens of no cluster until they expire, or their names are revoked. Its own first admin has one, and so has every user of
   fc3fce1. Nothing in such a token tells theirs from another cluster's, so to refuse them would lock a fleet out as it is upgraded.
 - A worker of such a release knows nothing of `*`.
-- Two openings with an empty catalog, which each forget all of the other's workers, can have the same count. A token from the first then works in the second,
-  even if it was revoked. The first's run records are lost too.
 
 **Attempts that failed.** To count every disk without a note as lost ended all tokens when an upgrade from format 8 was killed half way;
 `test_an_upgrade_that_is_killed_half_way_keeps_everything` found that. A token that is made before the founding cannot be bound: no cluster can tell that it is the first.

@@ -117,6 +117,16 @@ impl Guard {
         if is_fresh && !self.restricted.is_in_flux() { Ok(()) } else { self.refresh().await }
     }
 
+    /// For a token that was made after a revocation that this worker has not heard of.
+    async fn refresh_or_canvass(&self, bearer: &Bearer) -> Result<(), Refusal> {
+        let refreshed = self.refresh().await;
+        if refreshed.is_err() {
+            self.revoked.canvass().await;
+        }
+        self.revoked.check(bearer)?;
+        self.revoked.check_history(bearer).map_err(|unknown| refreshed.err().unwrap_or(unknown))
+    }
+
     /// Refuses a token that is known not to count for this route.
     fn check(&self, bearer: &Bearer, route: &str) -> Result<(), Refusal> {
         match (bearer.name.as_str(), route) {
@@ -150,7 +160,7 @@ impl Guard {
             }
             // The catalog may open before the last of several workers is forgotten.
             Ok(()) if route == FORGET && self.revoked.is_for_open_term(bearer).await? => Ok(()),
-            refreshed => self.revoked.check(bearer).and(refreshed),
+            refreshed => self.revoked.check(bearer).and(refreshed).and(self.revoked.check_history(bearer)),
         }
     }
 
@@ -162,6 +172,10 @@ impl Guard {
         request: Pending,
     ) -> Result<Response, Refusal> {
         let run = |restrictions| request.run(self.worker_for(worker, bearer, route, restrictions));
+        // `forget` must work while the catalog is closed, so `allow_change` judges it.
+        if route != FORGET && self.revoked.check_history(bearer).is_err() {
+            self.refresh_or_canvass(bearer).await?;
+        }
         if kind == Kind::Change {
             self.allow_change(bearer, route).await?;
             let response = run(self.restricted.in_force()).await;

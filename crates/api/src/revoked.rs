@@ -20,8 +20,8 @@ const MAX_NAMES: usize = 10_000;
 pub(crate) struct Revoked {
     worker: Worker,
     list: Mutex<Revocations>,
-    /// See [`Scope::copy`]. It is known from the first refresh on.
-    copy: OnceLock<Option<String>>,
+    /// What [`Scope::copy`] may be, ending with this site's own. They are known from the first refresh on.
+    copies: OnceLock<Vec<String>>,
     /// Set once the list has been up to date.
     was_complete: OnceLock<()>,
 }
@@ -31,13 +31,12 @@ impl Revoked {
         Self {
             list: worker.known_revocations().await.into(),
             worker,
-            copy: OnceLock::new(),
+            copies: OnceLock::new(),
             was_complete: OnceLock::new(),
         }
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
-        let refuse = |why| Err(Refusal::Unauthenticated(format!("the token {why}; ask the operator for a new one")));
         let was_complete = self.was_complete.get().is_some();
         let mark = self.list.lock().get(EVERYONE).copied().map(revocation_moment);
         let is_spared = |scope: &Scope| mark.is_some() && scope.term.map(term_mark) == mark;
@@ -47,7 +46,7 @@ impl Revoked {
                 return was_complete && !is_spared(scope);
             }
             self.worker.identity().is_ok_and(|own| own != scope.cluster)
-                || (scope.copy.is_some() && self.copy.get().is_some_and(|own| *own != scope.copy))
+                || scope.copy.as_ref().zip(self.copies.get()).is_some_and(|(copy, known)| !known.contains(copy))
         };
         if bearer.scope.as_ref().is_some_and(is_foreign) {
             return refuse("was made for another cluster");
@@ -61,6 +60,17 @@ impl Revoked {
                 refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
             }
             None => refuse("was made for no cluster"),
+        }
+    }
+
+    /// Refuses a token that was made after a revocation which the list lacks. If that is fresh, the cluster has gone on from older disks.
+    /// Its numbers may then be lower than the token's, so that nothing here could revoke that.
+    pub fn check_history(&self, bearer: &Bearer) -> Result<(), Refusal> {
+        match &bearer.scope {
+            Some(scope) if scope.revocation > last_for(&bearer.name, &self.list.lock()) => {
+                refuse("is newer than the disks that this cluster was started from")
+            }
+            _ => Ok(()),
         }
     }
 
@@ -85,9 +95,9 @@ impl Revoked {
     }
 
     fn known_scope(&self, name: &str, more: &Revocations) -> Result<Scope, Refusal> {
-        let last = |list: &Revocations| list.get(name).max(list.get(EVERYONE)).copied().unwrap_or(0);
-        let revocation = last(&self.list.lock()).max(last(more));
-        Ok(Scope { cluster: self.worker.identity()?, revocation, copy: self.copy.get().cloned().flatten(), term: None })
+        let revocation = last_for(name, &self.list.lock()).max(last_for(name, more));
+        let copy = self.copies.get().and_then(|copies| copies.last().cloned());
+        Ok(Scope { cluster: self.worker.identity()?, revocation, copy, term: None })
     }
 
     /// Whether the token was made to help the present term open, and its name has not been revoked since.
@@ -122,8 +132,8 @@ impl Revoked {
         self.copy_list().await;
         refreshed?;
         let _ = self.was_complete.set(());
-        if self.copy.get().is_none() {
-            let _ = self.copy.set(self.worker.read_copy_identity().await?);
+        if self.copies.get().is_none() {
+            let _ = self.copies.set(self.worker.read_copy_identities().await?);
         }
         Ok(())
     }
@@ -152,4 +162,12 @@ impl Revoked {
             *copied = up_to_ms.max(*copied);
         }
     }
+}
+
+fn last_for(name: &str, list: &Revocations) -> u64 {
+    list.get(name).max(list.get(EVERYONE)).copied().unwrap_or(0)
+}
+
+fn refuse(why: &str) -> Result<(), Refusal> {
+    Err(Refusal::Unauthenticated(format!("the token {why}; ask the operator for a new one")))
 }

@@ -50,6 +50,9 @@ pub struct Site {
     pub addresses: CatalogAddresses,
     /// The lives of the members that a copy did not reach when it began. They may be the original's.
     pub strangers: BTreeSet<u64>,
+    /// The identities of those that it is a copy of, oldest first.
+    #[serde(default)]
+    ancestors: Vec<String>,
     /// See [`Descent::site`].
     number: u64,
     /// The last in which a worker has found the catalog at these addresses.
@@ -100,12 +103,14 @@ impl Membership {
         (!site.addresses.originals.is_empty()).then(|| site.identity.clone())
     }
 
-    /// The same from the catalog, without a write unless this is a new copy. It stays the same for as long as this process runs.
-    pub async fn read_copy_identity(&self) -> Result<Option<String>, Unavailable> {
+    /// The same from the catalog, after those of the copies that it descends from. It writes nothing unless this is a new copy.
+    /// They stay the same for as long as this process runs.
+    pub async fn read_copy_identities(&self) -> Result<Vec<String>, Unavailable> {
         self.part_from_original().await?;
-        let found = self.registry.get_json::<Site>(SITE).await?.map(|(site, _)| site.identity);
+        let found = self.registry.get_json::<Site>(SITE).await?.map(|(site, _)| site);
         let original = self.identity().ok_or_else(restarted)?.to_string();
-        Ok(found.filter(|identity| *identity != original))
+        let identities = found.into_iter().flat_map(|site| site.ancestors.into_iter().chain([site.identity]));
+        Ok(identities.filter(|identity| *identity != original).collect())
     }
 
     /// It includes all that was confirmed before this call.
@@ -138,13 +143,22 @@ impl Membership {
             }
             found => {
                 let identity = self.identity().ok_or_else(restarted)?.to_string();
-                let mut site = Site { identity, addresses: given, strangers: BTreeSet::new(), number, term };
-                if let Some(Site { identity, addresses: CatalogAddresses { own, originals }, .. }) = found {
+                let mut site = Site {
+                    identity,
+                    addresses: given,
+                    strangers: BTreeSet::new(),
+                    ancestors: Vec::new(),
+                    number,
+                    term,
+                };
+                if let Some(Site { identity, addresses: CatalogAddresses { own, originals }, ancestors, .. }) = found {
+                    site.ancestors = ancestors;
                     (site.identity, site.addresses.originals) = (identity, &(&own | &originals) - &site.addresses.own);
                 }
                 if !site.addresses.originals.is_empty() {
                     let original = std::mem::replace(&mut site.identity, number.to_string());
                     self.note_handovers(&original, revision).await?;
+                    site.ancestors.push(original.clone());
                     let held = Restoration { original, may_deliver: false, backup: None };
                     writes.push(Write::put(RESTORED, to_json(&held), catalog.new_revision()));
                     site.strangers = self.unreached_lives().await?;

@@ -3,7 +3,7 @@
 use baton_protocol::{
     access::{Clearance, Restrictions, Revocations},
     record::RunRecord,
-    view::Refusal,
+    view::{Control, Refusal},
 };
 
 use crate::{
@@ -51,9 +51,9 @@ impl Worker {
         self.parts.membership.revoke(name, up_to_ms).await.map_err(unavailable)
     }
 
-    /// See [`Membership::read_copy_identity`](baton_cluster::Membership::read_copy_identity).
-    pub async fn read_copy_identity(&self) -> Result<Option<String>, Refusal> {
-        self.parts.membership.read_copy_identity().await.map_err(unavailable)
+    /// See [`Membership::read_copy_identities`](baton_cluster::Membership::read_copy_identities).
+    pub async fn read_copy_identities(&self) -> Result<Vec<String>, Refusal> {
+        self.parts.membership.read_copy_identities().await.map_err(unavailable)
     }
 
     /// See [`Membership::declare_restrictions`](baton_cluster::Membership::declare_restrictions).
@@ -115,7 +115,8 @@ impl Worker {
         check_owner(record, terms.owner.as_deref())?;
         let binding = self.clearance.restrictions.over(&record.facts.sources, &record.real_places);
         // An admin who ends a pause or lifts a quota may be doing that for an outsider.
-        let has_other_aim = terms.owner.is_none() && (record.held || record.halt.is_some());
+        let mut resumed = record.clone();
+        let has_other_aim = terms.owner.is_none() && resumed.control(Control::Resume).is_ok() && resumed != *record;
         if has_other_aim
             || record.facts.destinations.is_empty()
             || binding == Restrictions::default()

@@ -201,9 +201,9 @@ impl Sources {
         let mut paths = Vec::from_iter(paths.iter().map(fixed_part));
         paths.sort();
         paths.dedup();
-        // Made-up claims have no places within their root. A workflow without inputs counts as reading all of its root.
+        // Made-up claims have no places within their root.
         let is_synthetic = root.starts_with(SYNTHETIC);
-        if is_synthetic || paths.is_empty() || json_bytes(&paths) > MAX_SOURCE_BYTES {
+        if (is_synthetic && !paths.is_empty()) || json_bytes(&paths) > MAX_SOURCE_BYTES {
             paths = vec![String::new()];
         }
         let root = if is_synthetic { SYNTHETIC.into() } else { tidy(root) };

@@ -39,7 +39,8 @@ impl Cleared {
     /// This comes before any input is looked at, as even a diagnostic would tell of its columns.
     pub fn by_names(clearance: &Clearance, data: &str, inputs: &[InputPath]) -> Result<Self, Refusal> {
         let paths = inputs.iter().filter(|input| input.spec.service.is_none()).map(|input| input.spec.path.clone());
-        let mut sources = clearance.sources(data, &Vec::from_iter(paths))?;
+        // A workflow without inputs counts as reading all of its root.
+        let mut sources = clearance.sources(data, &Vec::from_iter(paths.chain(inputs.is_empty().then(String::new))))?;
         let mut connections = inputs.iter().filter_map(|input| input.spec.service.as_ref()?.connection());
         connections.try_for_each(|name| clearance.add_connection(&mut sources, name))?;
         Ok(Self { clearance: clearance.clone(), sources })

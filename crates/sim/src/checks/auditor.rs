@@ -221,6 +221,8 @@ impl Auditor {
             let machines = BTreeSet::from_iter(holders.map(|drive| drive.machine));
             require!(durable::REPAIR_RULE, machines.len() >= 2, "only the machines {machines:?} have {record:?}");
             let submission = entries.get(&format!("submissions/{}", record.facts.submission)).map(|it| &it.value);
+            // An encrypted one does not stand in for the file's copies.
+            let submission = submission.filter(|it| baton_protocol::Digest::of(it) == record.facts.submission);
             for file in durable::irreplaceable_files(&drives, &record, submission)? {
                 let is_extinct = durable::any_copy(&drives, &record.run, &file).is_none();
                 let destroyed = if is_extinct { Destroyed::Counts } else { Destroyed::DoesNotCount };
