@@ -172,6 +172,25 @@ def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):
         assert "has ended" in insider.command("resume", hers, check=False).stderr
 
 
+def test_an_admin_who_resumes_a_halted_run_waives_nothing(tmp_path):
+    with Postgres() as database, delivering(database, tmp_path) as cluster:
+        _, outsider = people(cluster, tmp_path)
+        outsider.batch(1, {"n": [1]}, "open/siu")
+        query = "SELECT levenshtein(repeat('x', n), repeat('y', n)) AS n FROM t"
+        run = outsider.submit(reading("siu/{iteration}/", query, **table("his")) | {"loop": {"iterations": 3}})
+        cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == 1)
+        baton("down", "--dir", cluster.folder)
+        cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
+        cluster.up()
+        outsider.batch(2, {"n": [2]}, "open/siu")
+        cluster.wait_for_version(run, 2)
+        outsider.batch(3, {"n": [1_000_000]}, "open/siu")
+        for _ in range(2):
+            cluster.wait_for_status(run, "a halt", lambda it: it["phase"] == "paused" and "halted" in it["reason"])
+            assert database.query("SELECT n FROM his") == [(1,)]
+            cluster.command("resume", run)
+
+
 def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):
     with IcebergCatalog(tmp_path) as server:
         address = server.create_warehouse()

@@ -53,13 +53,12 @@ impl Revoked {
         }
         let is_revoked_for = |name: &str| self.list.lock().get(name).is_some_and(|&last| bearer.is_revoked_by(last));
         match &bearer.scope {
+            None if is_revoked_for(EVERYONE) => refuse("was made for no cluster"),
             _ if is_revoked_for(&bearer.name) => refuse("has been revoked"),
-            _ if !is_revoked_for(EVERYONE) => Ok(()),
-            Some(scope) if is_spared(scope) => Ok(()),
-            Some(_) => {
+            Some(scope) if is_revoked_for(EVERYONE) && !is_spared(scope) => {
                 refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
             }
-            None => refuse("was made for no cluster"),
+            _ => Ok(()),
         }
     }
 
