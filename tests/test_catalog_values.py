@@ -40,8 +40,8 @@ def has_a_name(cluster):
 
 
 def test_a_submission_without_values_is_in_the_catalog(runs):
-    runs.put("t.parquet", {"name": NAMES, "paid": [1, 2]})
-    runs.finish(reading("t.parquet", query := "SELECT sum(paid) AS n FROM t"))
+    (runs.data / "t.csv").write_text(f"name,paid\n{NAMES[0]},1\n")
+    runs.finish(reading("t.csv", query := "SELECT name, paid FROM t"))
     assert query.encode() in in_catalog(runs.cluster) and not has_a_name(runs.cluster)
 
 

@@ -103,6 +103,14 @@ def delivering(database, folder, *options):
     return SecuredCluster(folder, 2, *options, BATON_POSTGRES_CLAIMS=url)
 
 
+def wait_for_version_2_or_a_stop(cluster, run):
+    def has_settled():
+        [delivery] = cluster.status(run)["deliveries"]
+        return delivery["version"] == 2 or REFUSED in (delivery["reason"] or "")
+
+    wait_for("the delivery to end", has_settled)
+
+
 @pytest.mark.parametrize("way", ["stream", "refresh", "earlier"])
 def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request, monkeypatch):
     if way == "earlier":
@@ -128,12 +136,7 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
         insider.cluster.command("status", hers, "--follow")
         insider.batch(2, {"name": ["Joe"]}, "open/ticks")
-
-        def has_settled():
-            [delivery] = insider.cluster.status(his)["deliveries"]
-            return delivery["version"] == 2 or REFUSED in (delivery["reason"] or "")
-
-        wait_for("the delivery to end", has_settled)
+        wait_for_version_2_or_a_stop(insider.cluster, his)
         assert database.query("SELECT name FROM hers ORDER BY _version") == [("Joe",), ("Eve",)]
         assert database.query("SELECT name FROM his") == [("Joe",)]
 
@@ -185,10 +188,14 @@ def test_an_admin_who_resumes_a_halted_run_waives_nothing(tmp_path):
         outsider.batch(2, {"n": [2]}, "open/siu")
         cluster.wait_for_version(run, 2)
         outsider.batch(3, {"n": [1_000_000]}, "open/siu")
-        for _ in range(2):
-            cluster.wait_for_status(run, "a halt", lambda it: it["phase"] == "paused" and "halted" in it["reason"])
-            assert database.query("SELECT n FROM his") == [(1,)]
-            cluster.command("resume", run)
+        cluster.wait_for_status(run, "a halt", lambda it: it["phase"] == "paused" and "halted" in it["reason"])
+        cluster.command("resume", run)
+        cluster.command("pause", run)
+        # After a restart, no reason is left from before the `resume`.
+        baton("down", "--dir", cluster.folder)
+        cluster.up()
+        wait_for_version_2_or_a_stop(cluster, run)
+        assert database.query("SELECT n FROM his") == [(1,)]
 
 
 def test_an_open_catalog_tells_nothing_of_a_table_in_a_restricted_place(tmp_path):

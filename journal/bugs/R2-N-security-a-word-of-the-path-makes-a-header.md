@@ -8,8 +8,8 @@
 
 **Cause.** `knows_header` in `submission/src/values.rs` took any word of the workflow's text, here one of the path, for a reference to a column.
 
-**Fix.** The guess is gone: any CSV file's first row may be values.
+**Fix.** The guess is gone: a first row counts as values unless the workflow has every word of it.
 
 **Test.** `tests/test_catalog_values.py::test_nor_one_that_has_a_word_of_its_path`.
 
-**Cost.** Every submission with a CSV file takes a write on each machine.
+**Cost.** Most submissions with a CSV file take a write on each machine. If such a request is sent twice, the loser's small file stays until the run is deleted.

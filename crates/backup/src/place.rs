@@ -105,18 +105,24 @@ impl Place {
 
     /// Writes a file, and gives `false` instead if there is one.
     pub(crate) async fn put_new(&self, path: &Path, contents: Vec<u8>) -> Result<bool> {
-        match self.store.put_opts(path, contents.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            outcome => outcome.map(|_| true).with_context(|| format!("cannot write {}/{path}", self.name)),
+        match self.write(path, contents.into(), PutMode::Create).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::AlreadyExists { .. })) => Ok(false),
+            outcome => outcome.map(|()| true),
         }
     }
 
     pub(crate) async fn put(&self, path: &Path, contents: Vec<u8>) -> Result<()> {
-        self.store
-            .put(path, contents.into())
-            .await
-            .map(drop)
-            .with_context(|| format!("cannot write {}/{path}", self.name))
+        self.write(path, contents.into(), PutMode::Overwrite).await
+    }
+
+    /// It reads the file back, as a gateway may answer in the store's place.
+    async fn write(&self, path: &Path, contents: Bytes, mode: PutMode) -> Result<()> {
+        let write = async {
+            self.store.put_opts(path, contents.clone().into(), mode.into()).await?;
+            ensure!(self.get(path).await? == contents, "other bytes come back");
+            Ok(())
+        };
+        write.await.with_context(|| format!("cannot write {}/{path}", self.name))
     }
 }
 

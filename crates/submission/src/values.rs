@@ -1,16 +1,30 @@
 //! No value of a row may reach the catalog, so a submission that may have one is a file of its run.
 
+use std::collections::BTreeSet;
+
+use baton_connectors::{File, Snapshot};
+
 use crate::{Definition, Submission};
 
 impl Submission {
-    /// A model has its categories and thresholds, a scratch run's queries have keys, a partition is a column's value, and nothing
-    /// shows for sure that a CSV file's first row is a header.
+    /// A model has its categories and thresholds, a scratch run's queries have keys, and a partition is a column's value.
     pub fn may_have_values(&self) -> bool {
-        let Definition { inputs, queries, workflow: _, data: _, params: _, edition: _, kept_types: _ } =
-            &self.definition;
-        let mut files = self.inputs.iter().flat_map(|input| input.files.iter().chain(&input.pruned));
+        let Definition { workflow, inputs, queries, data: _, params: _, edition: _, kept_types: _ } = &self.definition;
         queries.is_some()
-            || inputs.iter().any(|input| input.model.is_some())
-            || files.any(|file| file.is_in_partition() || file.has_header_row())
+            || inputs.iter().zip(&self.inputs).any(|(input, pinned)| {
+                let mut files = pinned.files.iter().chain(&pinned.pruned);
+                input.model.is_some()
+                    || files.clone().any(File::is_in_partition)
+                    || (files.any(File::has_header_row) && !names_all_columns(workflow, input))
+            })
     }
+}
+
+/// A file's first row may be no header. Only if the workflow has every word of it does it show nothing more than that does.
+fn names_all_columns(workflow: &str, input: &Snapshot) -> bool {
+    fn words(text: &str) -> impl Iterator<Item = &str> {
+        text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
+    }
+    let (written, schema) = (BTreeSet::from_iter(words(workflow)), input.schema());
+    schema.fields().iter().flat_map(|field| words(field.name())).all(|word| written.contains(word))
 }
