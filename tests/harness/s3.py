@@ -110,6 +110,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         pass
 
     def do_GET(self):
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.fault(self.command, self.path)
         time.sleep(0.3 if fault == "slow" else self.server.latency_s)
         if fault in (403, 429, 500, 503) or isinstance(fault, tuple):
@@ -124,7 +125,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             kept = {k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() != "if-match"}
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.s3.port)) as server:
                 path = self.path + ("&max-keys=2" if fault == "short_page" else "")
-                server.request(self.command, path, headers=kept)
+                server.request(self.command, path, sent or None, kept)
                 answer = server.getresponse()
                 status, headers, body = answer.status, answer.getheaders(), answer.read()
         self.server.log.append((self.command, self.path, fault, len(body)))
@@ -136,9 +137,9 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             if name.lower() != "connection":
                 self.send_header(name, value)
         self.end_headers()
-        if self.command == "GET":
+        if self.command != "HEAD":
             self.wfile.write(body[: len(body) // 2] if self.close_connection else body)
         if fault == "stall":
             self.rfile.read(1)  # Until the worker gives up.
 
-    do_HEAD = do_GET
+    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
