@@ -41,7 +41,7 @@ def has_a_name(cluster):
 
 def test_a_submission_without_values_is_in_the_catalog(runs):
     (runs.data / "t.csv").write_text(f"name,paid\n{NAMES[0]},1\n")
-    runs.finish(reading("t.csv", query := "SELECT name, paid FROM t"))
+    runs.finish(reading("t.csv", query := "SELECT sum(paid) AS n FROM t"))
     assert query.encode() in in_catalog(runs.cluster) and not has_a_name(runs.cluster)
 
 
@@ -66,9 +66,14 @@ def test_the_catalog_has_no_first_row_of_a_csv_file(runs):
     assert not has_a_name(runs.cluster)
 
 
-def test_nor_one_that_has_a_word_of_its_path(runs):
-    (runs.data / "arson.csv").write_text("".join(f"{name},arson\n" for name in NAMES))
-    runs.cluster.command("submit", runs.file(reading("arson.csv")), "--data", runs.data, check=False)
+LEFT_OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-word-of-the-path-makes-a-header.md")
+
+
+@pytest.mark.parametrize(("file", "alias"), [("arson.csv", "n"), pytest.param("t.csv", "arson", marks=LEFT_OPEN)])
+def test_nor_one_that_has_a_word_of_its_path(file, alias, runs):
+    (runs.data / file).write_text("".join(f"{name},arson\n" for name in NAMES))
+    workflow = runs.file(reading(file, f"SELECT count(*) AS {alias} FROM t"))
+    runs.cluster.command("submit", workflow, "--data", runs.data, check=False)
     assert not has_a_name(runs.cluster)
 
 

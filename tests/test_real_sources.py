@@ -244,8 +244,12 @@ def test_a_table_is_restricted_with_the_place_that_a_link_in_it_leads_to(format,
             assert REFUSED in outsider.refusal("status", run) and REFUSED in refusal(outsider, workflow)
 
 
-def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(tmp_path):
-    (restricted := tmp_path / "data/archive/siu").mkdir(parents=True)
+TOO_MANY = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-archived-partitions.md")
+
+
+@pytest.mark.parametrize("name", ["siu", pytest.param("day=99", marks=TOO_MANY)])
+def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(name, tmp_path):
+    (restricted := tmp_path / "data/archive" / name).mkdir(parents=True)
     with SecuredCluster(tmp_path, 2, "--restrict-data", f"{restricted}=siu") as cluster:
         _, outsider = people(cluster, tmp_path)
         write_deltalake(outsider.root / "t", pa.table({"day": range(61), "n": range(61)}), partition_by=["day"])

@@ -10,7 +10,7 @@ row of a CSV file without a header. So they had the values of partitions.
 **Cause.** A small submission was stored in the catalog, with its models, its queries, and its inputs' files, columns and bounds.
 
 **Fix.** A submission that may have a value is an irreplaceable file of its run, as a large one is, also after a restore (`submission/src/values.rs`).
-Those are the ones with a model, a scratch run's queries, partitions, or a CSV column that the workflow does not name. A column's bound is put
+Those are the ones with a model, a scratch run's queries, partitions, or a CSV file whose first row is not known to be a header. A column's bound is put
 at a round distance from the constant that it is compared with, so it has none of the extreme's digits.
 
 Every machine is offered such a file, so that any survivors can go on. The catalog has [an encrypted copy](R2-N-runs-a-submission-is-lost-with-all-disks.md).

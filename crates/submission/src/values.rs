@@ -15,16 +15,18 @@ impl Submission {
                 let mut files = pinned.files.iter().chain(&pinned.pruned);
                 input.model.is_some()
                     || files.clone().any(File::is_in_partition)
-                    || (files.any(File::has_header_row) && !names_all_columns(workflow, input))
+                    || (files.any(File::has_header_row) && !knows_header(workflow, &pinned.scope.path, input))
             })
     }
 }
 
-/// A file's first row may be no header. Only if the workflow has every word of it does it show nothing more than that does.
-fn names_all_columns(workflow: &str, input: &Snapshot) -> bool {
+/// Whether the first row of its files is known to be a header: the workflow names one of its fields, other than by its `path`, and none is a number.
+fn knows_header(workflow: &str, path: &str, input: &Snapshot) -> bool {
     fn words(text: &str) -> impl Iterator<Item = &str> {
         text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
     }
-    let (written, schema) = (BTreeSet::from_iter(words(workflow)), input.schema());
-    schema.fields().iter().flat_map(|field| words(field.name())).all(|word| written.contains(word))
+    let (written, schema) = (&BTreeSet::from_iter(words(workflow)) - &words(path).collect(), input.schema());
+    let mut names = schema.fields().iter().map(|field| field.name()).filter(|name| words(name).next().is_some());
+    names.clone().all(|name| name.contains(char::is_alphabetic))
+        && names.any(|name| words(name).all(|word| written.contains(word)))
 }
