@@ -41,7 +41,7 @@ log.message.timestamp.after.max.ms=9223372036854775807
 log.cleaner.backoff.ms=100
 log.cleaner.dedupe.buffer.size=4000000
 broker.heartbeat.interval.ms=200
-broker.session.timeout.ms=6000
+broker.session.timeout.ms={session_ms}
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
@@ -65,8 +65,8 @@ SHORT_LIVED = ("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
 class Kafka:
     """Up inside a `with` block."""
 
-    def __init__(self, folder, java_options=SHORT_LIVED, address=None):
-        self.folder, self.address = Path(folder), address
+    def __init__(self, folder, java_options=SHORT_LIVED, address=None, session_ms=6000):
+        self.folder, self.address, self._session_ms = Path(folder), address, session_ms
         self._java = ["java", *java_options, "-cp", f"{ROOT}/.venv/kafka/*"]
 
     def __enter__(self):
@@ -81,6 +81,7 @@ class Kafka:
         settings = SETTINGS.format(
             **self._ports,
             path=self.path_to_controller.port,
+            session_ms=self._session_ms,
             address=self.address,
             password=PASSWORD,
             security="org.apache.kafka.common.security",

@@ -1,7 +1,7 @@
 """A broker that has lost its controller goes on answering as the leader, although the other has taken its place."""
 
 import pytest
-from confluent_kafka.admin import NewTopic
+from confluent_kafka.admin import AdminClient, NewTopic
 
 from faults.fleet import Fleet
 from harness import wait_for
@@ -11,14 +11,20 @@ from harness.kafka import Kafka, SecondBroker
 from .topics import Topic, rows_of
 
 
+def replicated(broker, folder, replicas, least_in_sync=1):
+    topic = Topic(broker, folder, 1)
+    topic.name = "replicated"
+    wanted = NewTopic(topic.name, 1, replica_assignment=[replicas], config={"min.insync.replicas": least_in_sync})
+    broker.admin.create_topics([wanted])[topic.name].result(TIMEOUT_S)
+    return topic
+
+
 @pytest.fixture(scope="module")
 def deposed(tmp_path_factory):
     """A fleet that knows only the old leader's address, and a topic of which that has only the first record."""
     folder = tmp_path_factory.mktemp("leaders")
     with Kafka(folder / "new") as new, SecondBroker(folder / "old", new) as old:
-        topic = Topic(new, folder, 1)
-        topic.name = "replicated"
-        new.admin.create_topics([NewTopic(topic.name, 1, replica_assignment=[[2, 1]])])[topic.name].result(TIMEOUT_S)
+        topic = replicated(new, folder, [2, 1])
         topic.send((0, 0))
         new.path_to_controller.cut()
         wait_for(
@@ -47,3 +53,23 @@ def test_nor_does_its_short_log_fail_a_run_that_has_read_further(deposed):
         fleet.wait_for_version(run, saved + 1)
     fleet.command("cancel", run)
     assert topic.output(fleet, run) == rows_of(topic.by_timestamps())
+
+
+def test_nor_does_it_deny_a_newer_topic(deposed):
+    fleet, topic = deposed
+    admin = AdminClient({"bootstrap.servers": topic.broker.address, "log_level": 0})
+    admin.create_topics([NewTopic("newer", 1)])["newer"].result(TIMEOUT_S)
+    wait_for("the topic", lambda: "newer" in admin.list_topics().topics)
+    for _ in range(4):
+        workflow = topic.write(topic.workflow(1).read_text().replace(topic.name, "newer"))
+        fleet.wait_for_phase(fleet.submit(workflow, topic.folder), "finished")
+
+
+def test_a_silent_follower_that_can_confirm_nothing_alone_is_not_waited_for(tmp_path):
+    with Kafka(tmp_path / "leader", session_ms=3_600_000) as leader, SecondBroker(tmp_path / "other", leader) as other:
+        topic = replicated(leader, tmp_path, [1, 2], least_in_sync=2)
+        topic.send((0, 0))
+        other.kill()
+        with Fleet(tmp_path / "fleet", 2, members=1, BATON_KAFKA_BUS=leader.address) as fleet:
+            fleet.wait_for_phase(run := topic.submit(fleet, 2), "finished")
+            assert topic.output(fleet, run) == rows_of({1: 1})

@@ -2,7 +2,7 @@
 //!
 //! A connection may hold secrets. So no message quotes it, or what the library says of it.
 
-use std::{collections::HashMap, sync::OnceLock, time::Duration};
+use std::{collections::HashMap, sync::OnceLock};
 
 use baton_types::Topic;
 use percent_encoding::percent_decode_str;
@@ -13,7 +13,11 @@ use rdkafka::{
     error::{KafkaError, RDKafkaErrorCode as Code},
 };
 
-use super::{native::Handle, retries::patiently};
+use super::{
+    canvass::Canvass,
+    native::{Handle, code_of},
+    retries::patiently,
+};
 use crate::{InputError, error::Result};
 
 /// How the variables begin that hold the connections.
@@ -68,6 +72,7 @@ pub(super) struct Client {
     pub path: String,
     name: String,
     variable: String,
+    canvass: Canvass,
 }
 
 impl Client {
@@ -122,28 +127,14 @@ impl Client {
             };
             InputError::denied(&path, format!("in {variable}, {cause}"))
         })?;
-        let client = Self { handle, path, name: topic.name.clone(), variable };
+        let client = Self { handle, path, name: topic.name.clone(), variable, canvass: Canvass::default() };
         client.describe().map(|_| client)
-    }
-
-    /// A leader that is cut off from the other brokers goes on answering, with a log that ends too soon. Only its successor
-    /// is sure to know better, so all who could be that are asked. The library keeps the latest leader that it has heard of.
-    fn canvass(&self, limit: Duration) -> Result<(String, usize), Code> {
-        let first = self.handle.describe(&[None], limit)?.remove(0);
-        let others = self.handle.describe(&Vec::from_iter(first.in_sync.into_iter().map(Some)), limit);
-        match others {
-            Ok(others) if others.iter().all(|it| it.id == first.id) => {
-                Ok((first.id, others.iter().map(|it| it.partitions).fold(first.partitions, usize::max)))
-            }
-            // Not all have heard yet that the topic was made or deleted.
-            Ok(_) | Err(Code::UnknownTopicOrPartition) => Err(Code::LeaderNotAvailable),
-            Err(code) => Err(code),
-        }
     }
 
     /// The topic's id, and how many partitions it has.
     pub fn describe(&self) -> Result<(String, usize)> {
-        let (id, partitions) = patiently(|limit| self.canvass(limit)).map_err(|code| self.explain(code))?;
+        let (id, partitions) =
+            patiently(|limit| self.canvass.run(&self.handle, limit)).map_err(|code| self.explain(code))?;
         let too_many = || InputError::unsupported(&self.path, format!("has over {MAX_PARTITIONS} partitions"));
         (partitions <= MAX_PARTITIONS).then_some((id, partitions)).ok_or_else(too_many)
     }
@@ -157,7 +148,7 @@ impl Client {
 
     /// Refuses a topic whose configuration lets the brokers compact it.
     pub fn check_uncompacted(&self) -> Result<()> {
-        let settings = patiently(|limit| self.handle.settings(limit)).map_err(|code| self.explain(code))?;
+        let settings = patiently(|limit| self.handle.settings(None, limit)).map_err(|code| self.explain(code))?;
         if settings.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
             let problem = "is compacted, so its batches would depend on when they are read; use a topic with cleanup.policy=delete";
             return Err(InputError::unsupported(&self.path, problem));
@@ -179,8 +170,7 @@ impl Client {
             }
             Ok(offsets)
         };
-        let code_of = |error: KafkaError| error.rdkafka_error_code().unwrap_or(Code::Fail);
-        patiently(|limit| self.canvass(limit).and_then(|_| ask(limit).map_err(code_of)))
+        patiently(|limit| self.canvass.run(&self.handle, limit).and_then(|_| ask(limit).map_err(code_of)))
             .map_err(|code| self.explain(code))
     }
 

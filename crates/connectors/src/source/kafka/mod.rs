@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `connection`, `pool` | the operator's settings, and the clients that are kept between uses |
 //! | `native` | the calls into librdkafka that `rdkafka` does not wrap |
+//! | `canvass` | how many brokers must be heard before a leader's word counts |
 //! | `retries` | how long the brokers are waited for |
 //! | `survey` | what a submission fixes |
 //! | `continuity` | going on in a partition only if it still has the last record that was read |
@@ -15,6 +16,7 @@
 //! | `reader`, `json` | a slice's records, and the rows that they make |
 
 mod ahead;
+mod canvass;
 mod connection;
 mod continuity;
 mod cutter;

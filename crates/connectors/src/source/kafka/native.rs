@@ -49,9 +49,16 @@ impl<T> Drop for Owned<T> {
 
 /// A topic as one broker knows it.
 pub(super) struct Description {
+    /// Unless the library has chosen it.
+    pub broker: Option<i32>,
     pub id: String,
-    pub partitions: usize,
-    /// The brokers that lead one of its partitions, or could be elected to.
+    pub partitions: Vec<Replicas>,
+}
+
+/// The brokers that have a partition.
+pub(super) struct Replicas {
+    pub all: BTreeSet<i32>,
+    /// Its leader, and those who could be elected.
     pub in_sync: BTreeSet<i32>,
 }
 
@@ -71,47 +78,26 @@ impl Handle {
         Ok(Self { topic: topic.ok_or(KafkaError::Global(Code::InvalidTopic))?, name, consumer })
     }
 
-    /// What each of these brokers says of the topic. `None` is any of them.
-    pub fn describe(&self, brokers: &[Option<i32>], limit: Duration) -> Result<Vec<Description>, Code> {
-        let (queue, mut name, client) = (self.queue()?, self.name.as_ptr(), self.consumer.client().native_ptr());
-        for broker in brokers {
-            // SAFETY: the request copies its arguments.
-            unsafe {
-                let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_ANY);
-                let options = Owned::new(options, rd_kafka_AdminOptions_destroy).ok_or(Code::Fail)?;
-                if let Some(broker) = *broker {
-                    check(rd_kafka_AdminOptions_set_broker(options.0, broker, null_mut(), 0))?;
-                }
-                let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
-                rd_kafka_DescribeTopics(client, topics, options.0, queue.0);
-                rd_kafka_TopicCollection_destroy(topics);
-            }
-        }
-        // SAFETY: all that is read belongs to `event`, which lives to the end of the block.
-        let next = |_| unsafe {
-            let event = self.answer(&queue, limit)?;
-            let result = rd_kafka_event_DescribeTopics_result(event.0);
-            let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
-            check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
-            let id = text(rd_kafka_Uuid_base64str(rd_kafka_TopicDescription_topic_id(topic)));
-            let partitions = list(rd_kafka_TopicDescription_partitions, topic);
-            let in_sync = partitions.iter().flat_map(|&it| list(rd_kafka_TopicPartitionInfo_isr, it));
-            Ok(Description {
-                id: id.replace('+', "-").replace('/', "_"),
-                partitions: partitions.len(),
-                in_sync: in_sync.map(|it| rd_kafka_Node_id(it)).collect(),
-            })
-        };
-        brokers.iter().map(next).collect()
+    /// Begins by asking any broker.
+    pub fn inquire(&self) -> Result<Inquiry<'_>, Code> {
+        let mut inquiry = Inquiry { handle: self, queue: self.queue()?, asked: Vec::new(), answers: 0 };
+        inquiry.send(None).map(|()| inquiry)
+    }
+
+    /// The ids of all that are up.
+    pub fn brokers(&self, limit: Duration) -> Result<Vec<i32>, Code> {
+        let metadata = self.consumer.fetch_metadata(self.name.to_str().ok(), limit).map_err(code_of)?;
+        Ok(metadata.brokers().iter().map(|it| it.id()).collect())
     }
 
     /// The topic's configuration.
-    pub fn settings(&self, limit: Duration) -> Result<HashMap<String, String>, Code> {
+    pub fn settings(&self, broker: Option<i32>, limit: Duration) -> Result<HashMap<String, String>, Code> {
         let (queue, kind) = (self.queue()?, rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC);
-        // SAFETY: as in `describe`.
+        let options = self.options(broker)?;
+        // SAFETY: the request copies its arguments. All that is read belongs to `event`, which lives to the end of the block.
         unsafe {
             let mut resource = rd_kafka_ConfigResource_new(kind, self.name.as_ptr());
-            rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, null(), queue.0);
+            rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, options.0, queue.0);
             rd_kafka_ConfigResource_destroy(resource);
             let event = self.answer(&queue, limit)?;
             let result = rd_kafka_event_DescribeConfigs_result(event.0);
@@ -125,7 +111,7 @@ impl Handle {
     /// The greatest timestamp in a partition's log, if that has any.
     pub fn newest_ms(&self, partition: usize, limit: Duration) -> Result<Option<i64>, Code> {
         let (queue, asked) = (self.queue()?, TopicPartitionList::new());
-        // SAFETY: as in `describe`. The new entry belongs to `asked`.
+        // SAFETY: as in `settings`. The new entry belongs to `asked`.
         unsafe {
             let entry = rd_kafka_topic_partition_list_add(asked.ptr(), self.name.as_ptr(), partition as i32);
             (*entry).offset = rd_kafka_OffsetSpec_t::RD_KAFKA_OFFSET_SPEC_MAX_TIMESTAMP as i64;
@@ -135,6 +121,18 @@ impl Handle {
             let found = *list(rd_kafka_ListOffsets_result_infos, result).first().ok_or(Code::BadMessage)?;
             check((*rd_kafka_ListOffsetsResultInfo_topic_partition(found)).err)?;
             Ok(Some(rd_kafka_ListOffsetsResultInfo_timestamp(found)).filter(|time| *time >= 0))
+        }
+    }
+
+    /// Those of a request to this broker, or to any.
+    fn options(&self, broker: Option<i32>) -> Result<Owned<rd_kafka_AdminOptions_t>, Code> {
+        let (client, kind) = (self.consumer.client().native_ptr(), rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_ANY);
+        // SAFETY: the client is alive, and the options are their maker's.
+        unsafe {
+            let options =
+                Owned::new(rd_kafka_AdminOptions_new(client, kind), rd_kafka_AdminOptions_destroy).ok_or(Code::Fail)?;
+            broker.map_or(Ok(()), |it| check(rd_kafka_AdminOptions_set_broker(options.0, it, null_mut(), 0)))?;
+            Ok(options)
         }
     }
 
@@ -163,6 +161,59 @@ impl Handle {
             Supervisor::checkpoint();
         }
         Err(Code::OperationTimedOut)
+    }
+}
+
+/// Has brokers describe a topic, side by side.
+pub(super) struct Inquiry<'a> {
+    handle: &'a Handle,
+    queue: Owned<rd_kafka_queue_t>,
+    asked: Vec<Option<i32>>,
+    answers: usize,
+}
+
+impl Inquiry<'_> {
+    /// None is asked twice.
+    pub fn ask(&mut self, brokers: impl IntoIterator<Item = i32>) -> Result<(), Code> {
+        brokers.into_iter().map(Some).try_for_each(|it| if self.asked.contains(&it) { Ok(()) } else { self.send(it) })
+    }
+
+    fn send(&mut self, broker: Option<i32>) -> Result<(), Code> {
+        let (options, mut name) = (self.handle.options(broker)?, self.handle.name.as_ptr());
+        // SAFETY: the request copies its arguments. Its opaque pointer is only a number.
+        unsafe {
+            rd_kafka_AdminOptions_set_opaque(options.0, std::ptr::without_provenance_mut(self.asked.len()));
+            let topics = rd_kafka_TopicCollection_of_topic_names(&mut name, 1);
+            rd_kafka_DescribeTopics(self.handle.consumer.client().native_ptr(), topics, options.0, self.queue.0);
+            rd_kafka_TopicCollection_destroy(topics);
+        }
+        self.asked.push(broker);
+        Ok(())
+    }
+
+    /// There is one outcome for each question, in the order in which they come.
+    pub fn next(&mut self, limit: Duration) -> Option<Result<Description, Code>> {
+        (self.answers < self.asked.len()).then(|| {
+            self.answers += 1;
+            let event = self.handle.answer(&self.queue, limit)?;
+            // SAFETY: all that is read belongs to `event`.
+            unsafe {
+                let result = rd_kafka_event_DescribeTopics_result(event.0);
+                let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
+                check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
+                let id = text(rd_kafka_Uuid_base64str(rd_kafka_TopicDescription_topic_id(topic)));
+                let ids = |nodes: Vec<_>| nodes.into_iter().map(|it| rd_kafka_Node_id(it)).collect();
+                let replicas = |it| Replicas {
+                    all: ids(list(rd_kafka_TopicPartitionInfo_replicas, it)),
+                    in_sync: ids(list(rd_kafka_TopicPartitionInfo_isr, it)),
+                };
+                Ok(Description {
+                    broker: self.asked[rd_kafka_event_opaque(event.0).addr()],
+                    id: id.replace('+', "-").replace('/', "_"),
+                    partitions: list(rd_kafka_TopicDescription_partitions, topic).into_iter().map(replicas).collect(),
+                })
+            }
+        })
     }
 }
 
@@ -292,6 +343,10 @@ impl Drop for Offsets {
         // SAFETY: as for a `Cursor`.
         unsafe { rd_kafka_consume_stop(self.client.handle.topic.0, self.partition) };
     }
+}
+
+pub(super) fn code_of(error: KafkaError) -> Code {
+    error.rdkafka_error_code().unwrap_or(Code::Fail)
 }
 
 fn check(error: rd_kafka_resp_err_t) -> Result<(), Code> {
