@@ -17,5 +17,7 @@ A pattern sees the padding. If that could matter and the column has several widt
 **Test.** `tests/lake/test_subtypes.py`, and the first four tests of `tests/lake/test_passed_types.py`. PostgreSQL gives the answers.
 
 **Cost.** As in PostgreSQL, `code LIKE '%1'` misses a value that is shorter than its column. `coalesce(hold, ' ')` gives an empty text.
+In a query that reads a `char(n)`, a `GROUP BY` must spell a cast one way, as `TEXT` or as `VARCHAR`.
 
-**Left.** The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.
+**Left.** As the manual says, only patterns see the padding. In PostgreSQL `concat` and `octet_length` do too.
+The pins of an earlier edition's run do not say that a column was a `char(n)`, so it compares texts to its end.

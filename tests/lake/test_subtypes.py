@@ -98,6 +98,7 @@ def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
         "SELECT hold::varchar AS k FROM t, (VALUES (' '::char), ('Y')) v (wanted) WHERE hold = wanted GROUP BY 1",
         "SELECT id, nullif(nullif(hold, 'N'), ' ') AS a, least(hold, policy) = ' ' AS b FROM t",
         "SELECT count(*) AS n FROM (SELECT hold FROM t UNION ALL SELECT NULL) u WHERE hold = ' '",
+        "SELECT id FROM t, LATERAL (VALUES (policy), (exported), ('x ')) v (k) WHERE k IN ('P1', 'x')",
         "SELECT count(DISTINCT coalesce(hold, ' ')) AS n FROM t",
         "SELECT count(*) AS n FROM (SELECT ' ' AS k UNION SELECT hold FROM t UNION SELECT note FROM t) u",
         "SELECT count(*) AS n FROM (SELECT exported FROM t UNION SELECT policy FROM t) u",

@@ -89,10 +89,15 @@ fn in_own_expressions(
         let has_changed = typed != expr;
         Ok(Transformed::new_transformed(typed, has_changed))
     })?;
-    let has_changed = below.transformed || own.transformed || matches!(own.data, LogicalPlan::Union(_));
+    let makes_chars = matches!(own.data, LogicalPlan::Values(_)) && subtypes.iter().any(|it| it.is_char());
+    let has_changed = below.transformed || own.transformed || makes_chars || matches!(own.data, LogicalPlan::Union(_));
     let operator = match own.data {
         LogicalPlan::Union(union) => in_union(union, context.inputs, &subtypes)?,
-        LogicalPlan::Values(rows) if has_changed => LogicalPlanBuilder::values(rows.values)?.build()?,
+        LogicalPlan::Values(mut rows) if has_changed => {
+            let values = rows.values.iter_mut().flat_map(|row| row.iter_mut().zip(&subtypes));
+            values.filter(|(_, subtype)| subtype.is_char()).for_each(|(value, _)| padding::trim(value, context.schema));
+            LogicalPlanBuilder::values(rows.values)?.build()?
+        }
         other if has_changed => other.recompute_schema()?,
         other => other,
     };

@@ -146,7 +146,7 @@ fn becomes_char(own: Subtype, other: Subtype) -> bool {
     other.is_char() && matches!(own, Subtype::Untyped | Subtype::Varchar)
 }
 
-fn trim(value: &mut Expr, schema: &DFSchema) {
+pub fn trim(value: &mut Expr, schema: &DFSchema) {
     match value {
         Expr::ScalarFunction(call) if call.name() == UNTYPED => trim(&mut call.args[0], schema),
         _ if let Some(text) = text_of(value) => *value = lit(text.trim_end_matches(' ')),
