@@ -25,8 +25,10 @@ def windowed(keys):
         (LABELLED, f"{windowed('')} WHERE id <> 'Total'"),
         (BLANK, f"{windowed('PARTITION BY paid > 100')} WHERE id IS NOT NULL"),
         (BLANK, f"{SUM} WHERE id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM t u WHERE u.paid > t.paid)"),
+        (LABELLED, "SELECT paid / (SELECT stddev(paid) FROM t) FROM t WHERE id <> 'Total'"),
+        (LABELLED, "SELECT paid / (SELECT max(paid * 0.5) FROM t) FROM t WHERE id <> 'Total'"),
     ],
-    ids=range(5),
+    ids=range(7),
 )
 def test_a_total_that_is_left_out_only_on_one_way_is_refused(file, sql, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, file, sql))
@@ -60,8 +62,9 @@ def test_a_whole_share_a_dash_or_a_null_describes_no_claim(row, cluster, tmp_pat
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
-def test_a_filter_that_lets_a_total_pass_is_not_excused_by_another(tmp_path):
-    sql = f"SELECT paid / ({SUM} WHERE paid > 0) FROM t WHERE id <> 'Total'"
+@pytest.mark.parametrize("other", [f"{SUM} WHERE paid > 0", "SELECT max(paid) FROM t", "SELECT count(*) FROM t"])
+def test_a_filter_that_lets_a_total_pass_is_not_excused_by_another(other, tmp_path):
+    sql = f"SELECT paid / ({other}) FROM t WHERE id <> 'Total'"
     assert "row of totals" in refusal(*write(tmp_path, LABELLED, sql))
 
 

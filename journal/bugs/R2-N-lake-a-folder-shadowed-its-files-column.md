@@ -11,13 +11,16 @@ An upgraded run over such a day's folder failed.
 
 **Fix.** One rule for every type, in `source/files/shadowed.rs`: a file that has its partition's column may have no other value in it. The survey compares all files, before any is pruned,
 and a workflow or a fork that reads or filters a column that differs is refused. Another spelling, as `01` for 1, and a NULL are no difference. A declaration chooses the folder only
-with `VARCHAR` or the folder's own type, so `TIMESTAMP` does not turn times into midnights. The cases for days in the reader and in pruning are gone.
+with `VARCHAR`. With any other type the values are compared as that, so `DATE` takes times in their own day's folder. The cases for days in the reader and in pruning are gone.
 
 A later batch has no survey, so its reader compares, and fails the iteration. A run of an earlier release keeps the folders' values that it has pinned, and pauses at such a refresh or batch.
+Its forks inherit those pins and that meaning, also for a column that only they read, unless they refresh the input.
+
+**Failed attempt.** At first the folder's own type chose it too. The review showed that `filed: DATE` then put every claim of `filed=2024-01-01/` on the first of the month. It also found `007` and `1,5` refused under `x=7/` and `x=1.5/`.
 
 **Not taken.** Letting the file's column come first. Programs that mean the folder would get other rows in silence, and a stored run does not show whether it is one of them.
 
 **Test.** `tests/lake/test_shadowed_columns.py`, `tests/faults/test_upgraded_tables.py::test_files_that_differ_from_their_folders_fail_no_upgraded_run`.
 
 **Cost.** If the files have a partition's column, a submission opens each once more. It decodes that column unless statistics show that it agrees, so it reads CSV files twice.
-A folder such as `provider=St_Mary` over `St. Mary` needs a declaration.
+A folder such as `provider=St_Mary` over `St. Mary` needs a declaration, as does one of DuckDB's intervals.

@@ -241,6 +241,23 @@ def test_so_are_copies_that_never_have_one_newest_version(tmp_path):
         assert total_of(fleet, run) == 17
 
 
+def test_also_if_a_majority_needs_a_copy_that_trails(tmp_path):
+    write_deltalake(tmp_path / "source/t", pa.table({"id": [7]}))
+    with mounted_fleet(tmp_path, 4) as fleet:
+        give_copies(fleet.workers, tmp_path)
+        versions = {worker.name: itertools.count(1) for worker in fleet.workers}
+
+        def commit(workers=fleet.workers):
+            for worker in workers:
+                commit_nothing(copy_of(worker) / "t", next(versions[worker.name]))
+
+        for _ in range(30):
+            commit(fleet.workers[:2])
+        with repeating(commit, 0.02):
+            run = Client(fleet.workers[0].address, 4).submit(workflow(tmp_path, "sum(id)"), ROOT)
+        assert total_of(fleet, run) == 7
+
+
 def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
     table, versions = Table("iceberg", tmp_path), itertools.count(1)
     table.append(0)

@@ -43,12 +43,30 @@ def test_a_column_that_differs_from_its_folder_is_neither_read_nor_filtered(name
     assert rows(readers, *write(tmp_path, {}, "SELECT id FROM t", FOLDER)) == [(1,)]
 
 
-def test_only_a_type_of_the_folders_own_chooses_it(readers, tmp_path):
+@pytest.mark.parametrize(
+    ("name", "value", "kind"),
+    [("2024-01-15", MORNING, "TIMESTAMP"), ("2024-01-01", "2024-01-15", "DATE"), ("100", "149", "BIGINT")],
+    ids=str,
+)
+def test_only_a_declared_varchar_chooses_the_folder(name, value, kind, readers, tmp_path):
     def declaring(kind):
-        return write(tmp_path, partition("2024-01-15", MORNING), "SELECT x FROM t", FOLDER | {"columns": {"x": kind}})
+        return write(tmp_path, partition(name, value), "SELECT x FROM t", FOLDER | {"columns": {"x": kind}})
 
-    assert REFUSAL in refusal(*declaring("TIMESTAMP"))
-    assert rows(readers, *declaring("VARCHAR")) == [("2024-01-15",)]
+    assert REFUSAL in refusal(*declaring(kind))
+    assert rows(readers, *declaring("VARCHAR")) == [(name,)]
+
+
+def test_a_stored_text_is_no_fraction(tmp_path):
+    found = {"t/x=250.1/a.parquet": pa.table({"x": ["250.1", "250.10"]})}
+    assert REFUSAL in refusal(*write(tmp_path, found, "SELECT x FROM t", FOLDER))
+
+
+@pytest.mark.parametrize(
+    ("value", "text", "declared"), [(7, "007", {"x": "INTEGER"}), (1.5, "1,5", {}), (0.0, "-0.0", {})]
+)
+def test_a_number_agrees_as_it_would_be_read(value, text, declared, readers, tmp_path):
+    found = {f"t/x={value}/a.csv": f"id;x\n1;{text}\n"}
+    assert rows(readers, *write(tmp_path, found, "SELECT x FROM t", FOLDER | {"columns": declared})) == [(value,)]
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use baton_connectors::{InputError, Snapshot};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Answer, DataRoot, Origin, Question, Surveyed,
@@ -61,8 +61,8 @@ pub(crate) async fn survey(root: DataRoot<'_>, source: Source) -> Result<Surveye
                     return Err(error);
                 } else if let Some(surveyed) = survey_shared(root, &source).await {
                     return Ok(surveyed);
-                } else if let Some(surveyed) = survey_copies(root, &source).await {
-                    return Ok(surveyed);
+                } else if let Some(version) = version_of_copies(root, &source).await {
+                    return survey_once_copied(root, source, version).await.ok_or(error);
                 }
                 own = list_one(root, &source).await;
             }
@@ -82,9 +82,8 @@ async fn survey_shared(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> 
     (origin == Origin::Here).then_some((newest, scope, origin))
 }
 
-/// The same for copies of a Delta table, whose versions are in order. Most machines have had none beyond the version that
-/// is voted on, so no copy that lags decides.
-async fn survey_copies(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> {
+/// The least version of a Delta table that most machines' copies have not gone beyond. So no copy that lags decides.
+async fn version_of_copies(root: DataRoot<'_>, source: &Source) -> Option<u64> {
     has_reached(root, source, LEVEL_OF_TAGS).await.ok()?.then_some(())?;
     let (own, references) = (newest(root, source.clone()).await?, References::usual(root.inputs));
     let ask = async |member| match timeout(PATIENCE, root.ask(member, Question::Newest(source.clone()))).await {
@@ -95,9 +94,19 @@ async fn survey_copies(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> 
     let mut versions = Vec::from_iter(join_all(asked).await.into_iter().flatten());
     versions.extend(references.machines.contains(&root.inputs.fleet.me.machine).then_some(own));
     versions.sort_unstable();
-    let mut source = source.clone();
-    source.spec.version = Some(*versions.get(references.machines.len() / 2)?);
-    confirm(root, &source, list_one(root, &source).await).await.ok()
+    versions.get(references.machines.len() / 2).copied()
+}
+
+/// Gives the copies that trail a while to reach the `version`.
+async fn survey_once_copied(root: DataRoot<'_>, mut source: Source, version: u64) -> Option<Surveyed> {
+    source.spec.version = Some(version);
+    for _ in 0..MOST_VOTES {
+        match confirm(root, &source, list_one(root, &source).await).await {
+            Ok(surveyed) => return Some(surveyed),
+            Err(_) => sleep(PATIENCE / MOST_VOTES as u32).await,
+        }
+    }
+    None
 }
 
 /// Of this machine's copy, if it is a Delta table.

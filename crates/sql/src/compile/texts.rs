@@ -70,7 +70,11 @@ fn is_summed_whole(graph: &Graph, input: usize) -> bool {
             has_column && is_plain
         };
         let adds_up = |below: NodeId, call: &AggregateCall| {
-            ["sum", "avg"].contains(&call.function.name()) && call.arguments.iter().all(|it| is_amount(below, it))
+            // The greatest whole number may be the latest year, which a row of totals lacks.
+            let name = call.function.name();
+            (["sum", "avg", "stddev", "var"].iter().any(|it| name.starts_with(it))
+                || (name == "max" && !call.data_type.is_integer()))
+                && call.arguments.iter().all(|it| is_amount(below, it))
         };
         let columns = 0..node.schema.fields().len();
         let own = match &node.relation {

@@ -1,5 +1,5 @@
 //! A partition's folder takes the place of a file's own column of that name. That is sound only if the two agree, so a
-//! column in which they differ is *shadowed*, and no workflow may read it.
+//! column in which they differ is *shadowed*, and may be read only if it is declared `VARCHAR`, which asks for the folders' names.
 //!
 //! A survey compares all files, also those that a filter will exclude by their folders. A reader compares those of later batches.
 
@@ -55,7 +55,9 @@ fn find(
     counts: impl Fn(&str) -> bool,
 ) -> Result<Vec<String>> {
     let folders = file.part.partition.iter().map(|(column, text)| Folder { file, spec, column, text: text.as_deref() });
-    let folders = Vec::from_iter(folders.filter(|folder| counts(folder.column) && !folder.is_chosen()));
+    let folders = Vec::from_iter(
+        folders.filter(|folder| counts(folder.column) && spec.declared(folder.column) != Some(&DataType::Utf8)),
+    );
     let mut found = Vec::new();
     if !folders.is_empty() {
         let open = open()?;
@@ -81,15 +83,6 @@ struct Folder<'a> {
 }
 
 impl Folder<'_> {
-    /// Whether the workflow declares the column with a type of the folder's own. `TIMESTAMP` does not ask for a day.
-    fn is_chosen(&self) -> bool {
-        let is_own = |declared: &DataType| {
-            let own = self.type_of(self.text.unwrap_or_default());
-            own.is_null() || [own, DataType::Utf8].contains(declared)
-        };
-        self.spec.declared(self.column).is_some_and(is_own)
-    }
-
     /// Whether the file has another value. A NULL is none.
     fn differs(&self, open: &Arc<OpenFile>) -> Result<bool> {
         let mut stored = DataType::Utf8;
@@ -132,16 +125,28 @@ impl Folder<'_> {
         Ok(false)
     }
 
-    /// Whether its name is a spelling of the file's `own` value, as `01` is of 1.
+    /// Whether its name is a spelling of the file's `own` value, as `01` is of 1. A declared `DATE` asks only for a time's day.
     fn means(&self, own: &str, stored: &DataType) -> bool {
         let text = self.text.unwrap_or_default();
-        let data_type = if *stored == DataType::Utf8 { &self.type_of(own) } else { stored };
-        own.trim() == text.trim()
-            || self.parse(own, data_type).zip(self.parse(text, data_type)).is_some_and(|(own, named)| own == named)
-    }
-
-    fn type_of(&self, text: &str) -> DataType {
-        format::survey_texts(self.column, &[(&self.file.path, text)], self.spec).0
+        let is_same = |own: &str, data_type: &DataType| {
+            self.parse(own, data_type).zip(self.parse(text, data_type)).is_some_and(|(own, named)| {
+                *own == *named || Value::of(&own, 0).is_some_and(|own| Some(own) == Value::of(&named, 0))
+            })
+        };
+        let is_as_declared = |declared: &DataType| {
+            (*declared == DataType::Date32 && own.split([' ', 'T']).next() == Some(text)) || is_same(own, declared)
+        };
+        let is_as_stored = || match (stored, format::survey_texts(self.column, &[(&self.file.path, own)], self.spec).0)
+        {
+            // Where a file tells texts from numbers, `250.1` and `250.10` are two codes.
+            (DataType::Utf8, DataType::Float64) if !self.file.has_header_row() => false,
+            (DataType::Utf8, DataType::Utf8) if self.file.has_header_row() && own.contains(',') => {
+                is_same(&own.replace(',', "."), &DataType::Float64)
+            }
+            (DataType::Utf8, inferred) => is_same(own, &inferred),
+            _ => is_same(own, stored),
+        };
+        own.trim() == text.trim() || self.spec.declared(self.column).is_some_and(is_as_declared) || is_as_stored()
     }
 
     /// Arrow also takes `20260101` for a date, and a time without an offset for one in the column's zone.
