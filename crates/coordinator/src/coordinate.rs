@@ -49,7 +49,7 @@ pub(crate) async fn coordinate(
     let mut accuser = None::<String>;
     let mut steps = 0;
     let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
-    let (mut reservation, mut placement, mut replayed) = (None, None, None);
+    let (mut reservation, mut placement, mut replayed, mut refresher) = (None, None, None, None);
     let (timings, mut has_handed_over) = (Timings::default(), false);
     loop {
         let (entry, crashes) = match fresh.take() {
@@ -192,6 +192,7 @@ pub(crate) async fn coordinate(
         let lease = Lease::new(service.clone(), entry, kept.clone());
         (epoch, placement) = (lease.epoch, None);
         *lease.replayed.lock() = replayed;
+        *lease.refresher.lock() = refresher.take();
         kept.begin(epoch, admitted);
         tracing::info!(
             run = id,
@@ -270,6 +271,7 @@ pub(crate) async fn coordinate(
             if matches!(cause, RetryableFailure::Lost { is_dead: true, .. }) { 1 } else { MAX_BACKOFF_STEPS };
         retryable_failure = Some(cause);
         replayed = lease.replayed.lock().take();
+        refresher = lease.refresher.lock().take();
         let has_saved = replayed.is_some() || lease.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };
         sleep(BACKOFF_STEP * steps.min(most_steps)).await;

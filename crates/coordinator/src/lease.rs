@@ -47,6 +47,8 @@ pub(crate) struct Lease {
     pub old_batches: OldBatches,
     /// A replay takes an epoch for each refresh. This is the checkpoint that one of them has come to, for the next.
     pub replayed: Mutex<Option<Saved>>,
+    /// The worker that made the last refresh, if this one could not. It is handed from epoch to epoch.
+    pub refresher: Mutex<Option<String>>,
     /// It goes with the next write.
     pub expected_end_ms: Mutex<Option<u64>>,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
@@ -72,6 +74,7 @@ impl Lease {
             real_places: Mutex::default(),
             old_batches: OldBatches::default(),
             replayed: Mutex::default(),
+            refresher: Mutex::default(),
             entry: entry.into(),
         }
     }

@@ -13,7 +13,7 @@ use baton_protocol::{
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
 };
-use baton_store::{Missing, Store};
+use baton_store::{LocalStores, Missing, Store};
 use baton_submission::Submission;
 use futures::future::join;
 use tokio::time::sleep;
@@ -55,15 +55,31 @@ pub(crate) async fn run(lease: &Lease, loop_end: &LoopEnd, retention: &Retention
     lease.write(change).await
 }
 
-/// An input that cannot be read pauses the run, as its owner can mend it.
+/// An input that cannot be read pauses the run, as its owner can mend it. But it may be only this worker that cannot read it, so
+/// each round also asks one of the others.
 async fn fix_anew(lease: &Lease, loop_end: &LoopEnd, version: Version) -> Refreshed {
     let (fleet, request, mut retry) = (&lease.service.fleet, RefreshRequest(lease.run.clone(), version), FIRST_RETRY);
+    let mut other = lease.refresher.lock().take().and_then(|name| fleet.named(&name));
     loop {
+        if let Some(other) = &other
+            && let Ok(Ok(refreshed)) = fleet.call(other, &request).await
+        {
+            *lease.refresher.lock() = Some(other.name.clone());
+            *loop_end.unrefreshed.lock() = None;
+            return refreshed;
+        }
         let reply = fleet.call(&fleet.me, &request).await.unwrap_or_else(|error| Err(error.to_string()));
         let explain = |cause| format!("an input cannot be refreshed for version {version}: {cause}");
         *loop_end.unrefreshed.lock() = reply.as_ref().err().map(explain);
         if let Ok(refreshed) = reply {
             return refreshed;
+        }
+        // An earlier release accepts inputs that this one refuses.
+        if lease.service.membership.feature_level() >= 13 {
+            let members = fleet.known();
+            let others =
+                members.iter().filter(|it| it.name != fleet.me.name && !it.has_left() && !fleet.is_suspect(it));
+            other = others.min_by_key(|it| other.as_ref().is_some_and(|last| it.name <= last.name)).cloned();
         }
         sleep(retry).await;
         retry = LAST_RETRY.min(retry * 2);
