@@ -58,9 +58,7 @@ impl Registry {
     /// The entries of others that stay, one on each of enough machines. Each has just said so itself, as its entry may be
     /// stale, or its process dead. It fails if enough might stay, but are silent or cannot save.
     async fn find_staying(&self, except: &Member) -> Result<Option<Vec<Condition>>, Unavailable> {
-        // A small fleet strikes no one off, however long the silence.
-        let is_lost = |it: &Member| it.has_left() || self.fleet.silence_of(&it.name) > LONG_SILENCE;
-        let stays = |it: &Member| !it.draining && !is_lost(it) && it.name != except.name;
+        let stays = |it: &Member| !it.draining && !it.has_left() && it.name != except.name;
         let members = self.fleet.read_all().await?;
         let mut others = Vec::from_iter(members.iter().filter(|it| stays(it)).cloned());
         others.sort_by_cached_key(|_| self.fleet.host.runtime.random());
@@ -85,6 +83,8 @@ impl Registry {
                         entries.push((member_key(&listed.name), revision));
                     }
                 }
+                // A small fleet strikes no one off, however long the silence.
+                Ok(None) if self.fleet.silence_of(&other.name) > LONG_SILENCE => {}
                 Ok(None) => _ = silent.insert(other.machine, other.name),
                 _ => {}
             }

@@ -55,7 +55,7 @@ pub(crate) async fn withdraw(fleet: &Fleet, process: &Member) -> Result<(), Unav
             || listed.gone
             || fleet.swap_entry(&Member { gone: true, ..listed }, revision, &unchanged).await?
         {
-            return fleet.refresh().await.map(drop);
+            return Ok(());
         }
     }
 }

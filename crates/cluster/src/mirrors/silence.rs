@@ -43,7 +43,7 @@ pub(crate) async fn run(fleet: Arc<Fleet>, confirmer: Arc<Confirmer>) {
         };
         silent_since = BTreeMap::from_iter(silent_successors(&fleet).await.into_iter().map(since));
         judged.retain(|process| silent_since.contains_key(process));
-        for (process, (member, _)) in &silent_since {
+        for (process, (member, _)) in Vec::from_iter(silent_since.iter().filter(|(_, (it, _))| !it.draining)) {
             if !judged.contains(process) && fleet.is_suspect(member) && withdraw(&fleet, member).await.is_ok() {
                 judged.insert(process.clone());
             }
