@@ -1,6 +1,6 @@
 # An address in another spelling matched nothing
 
-**State:** fixed.
+**State:** fixed, but for bare digits among other texts.
 
 **Found by.** The review of the fixes for PostgreSQL inputs.
 
@@ -21,5 +21,8 @@ PostgreSQL itself compares none of these types with text.
 `tests/lake/test_postgres_values.py::test_a_union_with_text_does_not_count_a_uuid_twice`.
 
 **Cost.** To compare an `inet` with a `cidr` takes a view that casts one. A join with text has a key that can fail, which is slower.
+
+**Left.** In such a column, digits without their separators are [not taken for a spelling](R2-N-sql-subtypes-broke-sound-workflows.md), as they may be a digest.
+`tests/lake/test_subtypes.py::test_a_uuid_without_hyphens_is_not_counted_twice` is expected to fail.
 
 **Not taken.** Giving the texts PostgreSQL's spelling. That is a change of meaning, so the upgrade would pause every run with such a join.

@@ -7,7 +7,7 @@ The `avg` of 20 and 44 hours had a day, where both peers give 32 hours.
 
 **Cause.** There the two have other types than a plain integer or difference. Here they are a `BIGINT` and a duration, and only the expression at hand told more.
 
-**Fix.** Each column has a `Subtype`, which passes through every operator, subquery, step, state table and rule (`crates/sql/src/query/typing/subtypes.rs`).
+**Fix.** Each column has a `Subtype`, which passes through every operator, subquery, step and rule (`crates/sql/src/query/typing/subtypes.rs`).
 The days of a duration differ from row to row. So if a workflow looks at the parts of a computed one, a column with its days goes along with it (`crates/sql/src/compile/days.rs`).
 
 **Not taken.** As an `INTERVAL` the duration could not be summed, grouped or written to a sink. As a `DOUBLE` the integer would lose digits, and could not be added to a date.
@@ -18,4 +18,4 @@ There `test_a_computed_duration_keeps_its_hours_as_state` is expected to fail.
 **Cost.** A query that counted on the truncation needs a `floor` around its quotient. A run of an earlier release that has either is paused.
 
 **Left.** A duration in state, a carried table, a list or a rule's column has only its length, as has the result of `sum`, a quantile or a function such as `greatest`. It is split into whole days and the rest.
-State is saved as a duration, which has no room for the days.
+State is saved as a duration, which has no room for the days. Its integers are [plain ones](R2-N-sql-subtypes-broke-sound-workflows.md).

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.queries import rows, write
+from harness.queries import rows, rows_of, write
 
 from .test_captured import table
 from .test_postgres_values import UUID, connected, database  # noqa: F401
@@ -99,6 +99,10 @@ def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
         "SELECT id, nullif(nullif(hold, 'N'), ' ') AS a, least(hold, policy) = ' ' AS b FROM t",
         "SELECT count(*) AS n FROM (SELECT hold FROM t UNION ALL SELECT NULL) u WHERE hold = ' '",
         "SELECT id FROM t, LATERAL (VALUES (policy), (exported), ('x ')) v (k) WHERE k IN ('P1', 'x')",
+        "SELECT id, ' ' IN (hold, note) AS a, exported NOT IN (hold, ' ') AS b, exported IN (hold, note) AS c FROM t",
+        "SELECT CASE exported WHEN hold THEN 1 WHEN ' ' THEN 2 END AS a, exported BETWEEN ' ' AND hold AS b FROM t",
+        r"SELECT id, c ~ '^P\d+' AS a, c ~ '1.*' AS b, c SIMILAR TO '(P1|no)%|P3%' AS d"
+        " FROM (SELECT id, coalesce(policy, 'none') AS c FROM t) u",
         "SELECT count(DISTINCT coalesce(hold, ' ')) AS n FROM t",
         "SELECT count(*) AS n FROM (SELECT ' ' AS k UNION SELECT hold FROM t UNION SELECT note FROM t) u",
         "SELECT count(*) AS n FROM (SELECT exported FROM t UNION SELECT policy FROM t) u",
@@ -135,13 +139,30 @@ def test_state_and_rules_keep_subtypes(connected, legacy):
     predicates = "(1, 'weeks / 2 = 0.5', 1), (2, 'held = exported', 2), (3, 'held LIKE ''P1_''', 4)"
     state = {
         "kept": {
-            "start": "SELECT policy AS held, floor(id) AS weeks FROM t WHERE id = 1",
-            "next": "SELECT held || ' ', weeks FROM kept",
+            "start": "SELECT policy AS held, floor(id) AS n FROM t WHERE id = 1",
+            "next": "SELECT held || ' ', n / 2 FROM kept",
         },
         "rules": {"start": f"SELECT * FROM (VALUES {predicates}) v(rule_id, predicate, weight)"},
     }
-    query = "SELECT held = 'P1  ' AS is_equal, weeks / 2 AS half, rule_score(rules) AS score FROM kept, t WHERE id = 1"
+    query = """SELECT held = 'P1  ' AS is_equal, weeks / 2 AS half, rule_score(rules) AS score
+        FROM kept, (SELECT floor(id) AS weeks, exported FROM t WHERE id = 1)"""
     assert rows(connected.cluster, *legacy(query, state=state, loop={"iterations": 3})) == [(True, 0.5, 7)] * 3
+
+
+def test_given_state_may_have_its_padding(connected, legacy, tmp_path):
+    state = {"watch": {"start": "SELECT policy FROM t WHERE id = 4"}}
+    flow = legacy(
+        "SELECT count(*) AS n FROM t JOIN watch ON exported = watch.policy", state=state, loop={"iterations": 2}
+    )
+    assert rows_of(connected.cluster, run := connected.cluster.submit(*flow)) == [(0,), (0,)]
+    (given := tmp_path / "watch.csv").write_text('policy\n"P1 "\n')
+    fork = connected.cluster.command("fork", run, "--at", "1", "--state", f"watch={given}").stdout.strip()
+    assert rows_of(connected.cluster, fork)[-1] == (2,)
+
+
+def test_a_digest_among_uuids_is_no_spelling_of_one(connected, legacy):
+    query = "SELECT count(DISTINCT ref) AS n FROM (SELECT ref FROM t UNION ALL SELECT md5(policy) FROM t)"
+    assert rows(connected.cluster, *legacy(query)) == [(5,)]
 
 
 def test_the_next_run_reads_a_char_as_one(connected, legacy):
@@ -167,3 +188,9 @@ def test_another_spelling_among_uuids_fails_only_where_it_is_compared(connected,
         assert rows(connected.cluster, *legacy(f"{query} WHERE id < 8"))
         failed = connected.cluster.wait_for_phase(connected.cluster.submit(*legacy(query)), "failed")
         assert UUID.upper() in failed["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-other-spellings-matched-nothing.md")
+def test_a_uuid_without_hyphens_is_not_counted_twice(connected, legacy):
+    query = "SELECT count(DISTINCT ref) AS n FROM (SELECT ref FROM t UNION ALL SELECT replace(ref, '-', '') FROM t)"
+    assert rows(connected.cluster, *legacy(query)) == [(1,)]

@@ -93,7 +93,9 @@ fn so_does_a_column_whose_making_counts() {
     for item in ["w / 2", "date_part('hour', v)", "CAST(max(v) AS TEXT)"] {
         assert_eq!([2, 3].map(|edition| goes_on(edition, &steps(item))), [false, true], "{item}");
     }
-    for item in ["w % 2", "v > INTERVAL '1 day'", "date_part('epoch', v) / 60", "sum(v)"] {
+    for item in
+        ["w % 2", "w / 2.0", "CAST(w AS DOUBLE) / 2", "v > INTERVAL '1 day'", "date_part('epoch', v) / 60", "sum(v)"]
+    {
         assert!(goes_on(1, &steps(item)), "{item}");
     }
 }

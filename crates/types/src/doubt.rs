@@ -138,7 +138,12 @@ impl Doubt {
                 octets.contains(&host.split('.').count()) && host.split('.').all(|it| it.parse::<u8>().is_ok());
             (is_dotted || host.parse::<IpAddr>().is_ok()) && mask.is_none_or(|it| it.parse::<u8>().is_ok())
         };
-        self.is_misspelt(text) && (matches!(self.suspicion, Suspicion::Uuids | Suspicion::Macs) || is_address())
+        // Among other texts, bare digits may well be a digest or a phone number.
+        let separators = text.matches(['.', ':', '-']).count();
+        let is_clear = !self.is_mixed() || separators >= if self.suspicion == Suspicion::Macs { 5 } else { 3 };
+        is_clear
+            && self.is_misspelt(text)
+            && (matches!(self.suspicion, Suspicion::Uuids | Suspicion::Macs) || is_address())
     }
 
     /// The reason, as a clause.

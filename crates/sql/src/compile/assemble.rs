@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_plan::{CarriedTable, ExprKind, Graph, Input, Node, NodeId, Sink, StateTable};
+use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Sink, StateTable};
 use baton_types::Subtype;
 
 use super::{Compiler, Role, tables};
@@ -122,11 +122,7 @@ impl Compiler<'_> {
         let origin = role.origin(&definition.name.value);
         let query = self.parse(sql, &origin)?;
         let (mut lowered, (schema, subtypes)) = (self.lower(query, role, sql, &origin)?, columns?);
-        for ((value, own), column) in lowered.values.iter_mut().zip(lowered.subtypes).zip(subtypes) {
-            if column.is_char() && !own.is_char() && value.data_type == DataType::Utf8 {
-                value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
-            }
-        }
+        tables::trim_chars(&mut lowered.values, subtypes);
         let values = tables::conform(lowered.values, schema, role)
             .map_err(|sql_error| self.report(sql, &origin, [sql_error]))
             .ok()?;

@@ -220,7 +220,10 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, mut names, subtypes } = self.lower(query, role, sql, &origin)?;
+        let Lowered { rel, mut values, mut names, mut subtypes } = self.lower(query, role, sql, &origin)?;
+        // Later versions must fit the integers that `start` gives, so those are plain ones.
+        let rounded = subtypes.iter_mut().filter(|it| **it == Subtype::Rounded && table.kind != Kind::Step);
+        rounded.for_each(|subtype| *subtype = Subtype::Plain);
         if table.is_question {
             tables::fit_for_output(&mut names, &mut values);
         }
@@ -273,7 +276,8 @@ impl<'a> Compiler<'a> {
                 Ok(Some(table)) => {
                     binder.tables.insert(mention.name.clone(), table.schema.clone());
                     binder.subtypes.insert(mention.name.clone(), table.subtypes.clone());
-                    nodes.insert(mention.name.clone(), if role == Role::Next { table.newest } else { table.node });
+                    let node = if role == Role::Next { table.newest } else { table.node };
+                    nodes.insert(mention.name.clone(), self.without_padding(node, &table.subtypes));
                 }
                 Ok(None) => is_broken = true,
                 Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
@@ -304,6 +308,21 @@ impl<'a> Compiler<'a> {
             Ok(Lowered { rel, values, names, subtypes })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
+    }
+
+    /// State can be given from outside, with its padding.
+    fn without_padding(&mut self, table: NodeId, subtypes: &[Subtype]) -> NodeId {
+        let node = &self.nodes[table];
+        if !matches!(node.relation, Relation::State(_) | Relation::NewestState(_))
+            || !subtypes.iter().any(|it| it.is_char())
+        {
+            return table;
+        }
+        let column = |at: usize| Expr::column(at, node.schema.field(at).data_type().clone());
+        let mut values = Vec::from_iter((0..subtypes.len()).map(column));
+        tables::trim_chars(&mut values, subtypes);
+        self.nodes.push(Node { relation: Relation::Project(table, values), ..node.clone() });
+        self.nodes.len() - 1
     }
 
     fn find(&self, name: &str) -> Result<usize, SqlError> {

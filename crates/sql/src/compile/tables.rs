@@ -8,7 +8,7 @@ use arrow::{
 };
 use baton_plan::{Expr, ExprKind};
 use baton_protocol::view::Diagnostic;
-use baton_types::partly_cast;
+use baton_types::{Subtype, partly_cast};
 use datafusion_expr::Operator;
 
 use super::Role;
@@ -72,6 +72,15 @@ pub fn conform(values: Vec<Expr>, table: &Schema, role: Role) -> Result<Vec<Expr
         Err(SqlError::new(cause, hint))
     };
     values.into_iter().zip(fields).map(convert).collect()
+}
+
+/// Takes the trailing spaces off the values for a table's `char` columns.
+pub fn trim_chars(values: &mut [Expr], table: &[Subtype]) {
+    for (value, _) in
+        values.iter_mut().zip(table).filter(|(value, it)| it.is_char() && value.data_type == DataType::Utf8)
+    {
+        value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
+    }
 }
 
 /// Gives the fractions in the columns of a `start` the types that they have in the `table`.

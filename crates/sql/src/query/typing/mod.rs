@@ -8,6 +8,7 @@ mod items;
 mod meeting;
 mod operand;
 mod padding;
+mod patterns;
 mod planner;
 mod subtypes;
 mod untyped;

@@ -11,7 +11,7 @@ use datafusion_common::{
     tree_node::{Transformed, TreeNode},
 };
 use datafusion_expr::{
-    BinaryExpr, Case, Cast, Expr, ExprSchemable, Like, LogicalPlan, Operator, TryCast,
+    BinaryExpr, Case, Cast, Expr, ExprSchemable, Like, LogicalPlan, Operator, TryCast, binary_expr,
     expr::{InSubquery, SetComparison},
     lit,
 };
@@ -20,6 +20,7 @@ use datafusion_functions::string::rtrim;
 use super::{
     UNTYPED,
     items::change_item,
+    patterns::{is_open_like, is_open_regex, is_open_similar},
     subtypes::{Context, common, kept_argument},
 };
 use crate::{
@@ -93,6 +94,10 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
         let others = choices(part).into_iter().filter(|value| !subtype_of(value, context).is_char());
         others.for_each(|value| trim(value, context.schema));
     }
+    if let Some(pairs) = in_pairs(part, context) {
+        *part = pairs;
+        return Ok(());
+    }
     match part {
         Expr::BinaryExpr(it) if is_comparison(it.op) => compare(&mut it.left, [&mut *it.right], context),
         Expr::Between(it) => compare(&mut it.expr, [&mut *it.low, &mut *it.high], context),
@@ -122,6 +127,38 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+/// A value that becomes a `char` does so only beside one. So it is compared with each of several others on its own.
+fn in_pairs(part: &Expr, context: &Context) -> Option<Expr> {
+    let pair = |value: &Expr, other: &Expr| {
+        let (mut value, mut other) = (value.clone(), other.clone());
+        compare(&mut value, [&mut other], context);
+        (value, other)
+    };
+    let is_trimmed = |value: &Expr, other: &Expr| pair(value, other).0 != *value;
+    let test = |value: &Expr, operator, other: &Expr| {
+        let (value, other) = pair(value, other);
+        binary_expr(value, operator, other)
+    };
+    let (is_negated, condition) = match part {
+        Expr::Between(it) if is_trimmed(&it.expr, &it.low) || is_trimmed(&it.expr, &it.high) => {
+            (it.negated, test(&it.expr, Operator::GtEq, &it.low).and(test(&it.expr, Operator::LtEq, &it.high)))
+        }
+        Expr::InList(it) => {
+            let (chars, rest): (Vec<_>, Vec<_>) = it.list.iter().partition(|item| is_trimmed(&it.expr, item));
+            let found = chars.into_iter().map(|item| test(&it.expr, Operator::Eq, item)).reduce(Expr::or)?;
+            let rest = Vec::from_iter(rest.into_iter().map(|item| pair(&it.expr, item).1));
+            (it.negated, if rest.is_empty() { found } else { found.or(it.expr.clone().in_list(rest, false)) })
+        }
+        Expr::Case(Case { expr: Some(value), when_then_expr: arms, else_expr }) => {
+            arms.iter().find(|(when, _)| is_trimmed(value, when))?;
+            let arms = arms.iter().map(|(when, then)| (test(value, Operator::Eq, when).into(), then.clone()));
+            return Some(Expr::Case(Case::new(None, arms.collect(), else_expr.clone())));
+        }
+        _ => return None,
+    };
+    Some(if is_negated { Expr::Not(condition.into()) } else { condition })
 }
 
 fn compare<'a>(value: &mut Expr, others: impl IntoIterator<Item = &'a mut Expr>, context: &Context) {
@@ -160,23 +197,19 @@ pub fn trim(value: &mut Expr, schema: &DFSchema) {
 /// Gives a `char` its padding back, if the part matches it with a pattern that could tell.
 fn show_padding(part: &mut Expr, context: &Context) -> Result<()> {
     use Operator::*;
-    // No trailing space can be part of what such a pattern needs, and it takes any that follow.
-    let is_open = |like: &str| like.ends_with('%') && !like.trim_end_matches('%').ends_with([' ', '_', '\\']);
-    let is_simple = |regex: &str| {
-        regex.chars().all(|it| it.is_alphanumeric() || "^()|[]-+*?{},%".contains(it)) && !regex.contains("[^")
-    };
     let (is_blind, value) = match part {
         Expr::Like(Like { expr, pattern, escape_char, .. }) => {
-            let is_open = |it: &str| is_open(&it.replace(escape_char.unwrap_or('\\'), "\\"));
+            let is_open = |it: &str| is_open_like(&it.replace(escape_char.unwrap_or('\\'), "\\"));
             (text_of(pattern).is_some_and(is_open), expr)
         }
         Expr::SimilarTo(Like { expr, pattern, escape_char, .. }) => {
-            let is_blind = |it: &str| escape_char.is_none() && is_simple(it) && is_open(it) && !it.contains('|');
-            (text_of(pattern).is_some_and(is_blind), expr)
+            (escape_char.is_none() && text_of(pattern).is_some_and(is_open_similar), expr)
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
-            LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => (text_of(right).is_some_and(is_open), left),
-            RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => (text_of(right).is_some_and(is_simple), left),
+            LikeMatch | ILikeMatch | NotLikeMatch | NotILikeMatch => (text_of(right).is_some_and(is_open_like), left),
+            RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {
+                (text_of(right).is_some_and(is_open_regex), left)
+            }
             _ => return Ok(()),
         },
         _ => return Ok(()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_types::Subtype;
 use datafusion_common::{
     Column, DFSchema, DFSchemaRef, Result,
-    tree_node::{Transformed, TreeNode},
+    tree_node::{Transformed, TreeNode, TreeNodeRecursion},
 };
 use datafusion_expr::{
     Distinct, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, utils::grouping_set_to_exprlist,
@@ -46,8 +46,15 @@ impl Context<'_> {
         if !(subtypes.all(is_plain) && self.subqueries.iter().all(|it| is_plain(&it.1))) {
             expr = padding::in_expression(expr, self)?.transform_up(|part| Ok(self.tell_rules(part)))?.data;
         }
-        let divides = expr.exists(|part| Ok(matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Divide)))?;
-        if divides { self.round_again(expr) } else { Ok(expr) }
+        let divides = |part: &Expr| matches!(part, Expr::BinaryExpr(it) if it.op == Operator::Divide);
+        if !expr.exists(|part| Ok(divides(part)))? || !expr.exists(|part| Ok(self.hands_on_rounded(part)))? {
+            return Ok(expr);
+        }
+        let round = |part: Expr| match divides(&part) && !part.get_type(self.schema).is_ok_and(|it| it.is_floating()) {
+            true => Ok(Transformed::new(self.round_again(part)?, true, TreeNodeRecursion::Jump)),
+            false => Ok(Transformed::no(part)),
+        };
+        Ok(expr.transform_down(round)?.data)
     }
 
     /// Those of the operator's own columns, if it is no scan.
