@@ -1,6 +1,6 @@
 # A partition's folder shadowed its files' own column
 
-**State:** fixed.
+**State:** fixed, but a folder of DuckDB's intervals is refused though it agrees (`test_an_interval_agrees_with_duckdbs_folder`, a strict xfail).
 
 **Found by** a reading of the fix for [midnights in their own folders](R2-N-lake-midnights-in-their-own-folders-were-refused.md), and the third independent check of the inputs and clients.
 

@@ -120,3 +120,11 @@ def test_a_fork_may_not_begin_to_read_it(readers, tmp_path):
     assert rows_of(readers, run := readers.submit(*counting("id"))) == [(1,)] * 2
     workflow, _ = counting("x")
     assert REFUSAL in readers.command("fork", run, "--at", 1, "--file", workflow, check=False).output
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-folder-shadowed-its-files-column.md")
+def test_an_interval_agrees_with_duckdbs_folder(readers, tmp_path):
+    workflow, data = write(tmp_path, {}, "SELECT x FROM t", FOLDER)
+    options = "FORMAT parquet, PARTITION_BY x, WRITE_PARTITION_COLUMNS"
+    duckdb.execute(f"COPY (SELECT 1 AS id, INTERVAL 90 SECOND AS x) TO '{data}/t' ({options})")
+    assert rows(readers, workflow, data) == [("00:01:30",)]
