@@ -124,7 +124,7 @@ def test_a_fork_may_not_begin_to_read_it(readers, tmp_path):
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-folder-shadowed-its-files-column.md")
 def test_an_interval_agrees_with_duckdbs_folder(readers, tmp_path):
-    workflow, data = write(tmp_path, {}, "SELECT x FROM t", FOLDER)
+    workflow, data = write(tmp_path, {}, "SELECT id, x FROM t", FOLDER)
     options = "FORMAT parquet, PARTITION_BY x, WRITE_PARTITION_COLUMNS"
     duckdb.execute(f"COPY (SELECT 1 AS id, INTERVAL 90 SECOND AS x) TO '{data}/t' ({options})")
-    assert rows(readers, workflow, data) == [("00:01:30",)]
+    assert rows(readers, workflow, data) == [(1, "00:01:30")]
