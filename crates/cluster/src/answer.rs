@@ -57,7 +57,8 @@ impl Cluster {
             Request::Revocations(members) if !mirror.has_caught_up() || fleet.known().len() > members => Reply::No,
             Request::Revocations(_) => Reply::Revocations(membership.known_revocations().await),
             Request::Canvass(_, members) if fleet.known().len() > members => Reply::No,
-            Request::Canvass(id, _) if !seen.has_all() && seen.newest(&id).is_none() => Reply::No,
+            // A record that came in a mirror's batch does not tell what was shown before this worker started.
+            Request::Canvass(id, _) if !seen.has_all() && seen.confirmed(&id).is_none() => Reply::No,
             Request::Canvass(id, _) => {
                 Reply::Records(seen.newest(&id).as_deref().map(sent), seen.confirmed(&id).as_deref().map(sent))
             }

@@ -183,7 +183,9 @@ impl<'a> Saver<'a> {
             stored::encode(&FailedBatches { all: batches.digest(version)?, streams: batches.take_by_input(version).0 });
         let digest = Digest::of(&contents);
         let saving = self.lease.service.store.put(&self.lease.run, FileName::irreplaceable(digest), contents);
-        timeout(FAILED_BATCHES_TIMEOUT, saving).await.ok()?.ok().map(|()| (version, digest))
+        let shortfall = timeout(FAILED_BATCHES_TIMEOUT, saving).await.ok()?.err();
+        // One copy will do, as repair makes the others.
+        shortfall.is_none_or(|it| it.machines > 0).then_some((version, digest))
     }
 
     /// Makes the `change` that names `saved`, and gives whether it could. If no copy of one of the files is in reach,

@@ -487,6 +487,16 @@ fn a_large_catalog_is_copied_whole_and_by_few_mirrors() {
 }
 
 #[test]
+fn a_restarted_worker_does_not_vouch_for_a_record_that_it_got_as_a_mirror() {
+    check("full_disk_restart", 4, ("runs whose status did not go back beside a full disk", 4));
+}
+
+#[test]
+fn a_failed_run_names_its_last_batches_though_a_disk_has_refused_them() {
+    check("full_disk_failure", 4, ("failed runs that named their last batches", 4));
+}
+
+#[test]
 fn an_epoch_that_was_shown_outlives_the_catalog() {
     check("lost_epochs", 12, ("epochs without a version that outlived the catalog", 6));
 }

@@ -49,7 +49,8 @@ pub trait LocalStores: Send + Sync {
 #[error("a checkpoint needs {needed} machines, and only {machines} could keep it{detail}")]
 pub struct NotDurable {
     needed: usize,
-    machines: usize,
+    /// How many have it.
+    pub machines: usize,
     detail: String,
 }
 

@@ -45,6 +45,7 @@ mod old_files;
 mod old_records;
 mod old_witness;
 mod outages;
+mod refusing_disks;
 mod repeated_order;
 mod replaced_witnesses;
 mod restarted_drain;
@@ -191,6 +192,8 @@ const STORIES: &[(&str, Story)] = &[
     ("busy_pair", |cluster, seed| busy_pair::story(cluster, seed).boxed()),
     ("brief_runs", |cluster, seed| brief_runs::story(cluster, seed).boxed()),
     ("drain_amid_a_run", |cluster, seed| drained_coordinator::amid_its_run(cluster, seed).boxed()),
+    ("full_disk_restart", |cluster, seed| refusing_disks::through_a_restart(cluster, seed).boxed()),
+    ("full_disk_failure", |cluster, seed| refusing_disks::at_a_failure(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
