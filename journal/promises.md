@@ -19,8 +19,9 @@ on waits and on memory are in. [Another entry](why-the-promises-hold.md) says wh
 with an independent implementation. [journal/checking-drains-and-upgrades.md](checking-drains-and-upgrades.md) has the latest checks.
 
 A recorded check of ab9d6347 (16 scenes, 571 runs, 72,985 operations, 173 faults; secured clusters, five catalog members and rolling upgrades among them) showed no wrong or lost row.
+One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older.
 
-Of the 193 promises, 170 held, 14 are broken, and 9 are unchecked.
+Of the 193 promises, 180 held, and 13 are broken.
 
 ## Versions and answers
 
@@ -241,27 +242,27 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P134 | A machine can be added, restarted, or replaced with an empty disk at any time: later runs use it, and its copies are made again. A drained worker that starts again is used again. | operations, Changing it | held | | No breach in the record. |
 | P135 | `backup` works while the cluster does, and copies only what is new. `backup` and `restore` carry on if they are run again, name any damaged run, finish the others, and fail. | operations, Backups | held | | No breach in the record. |
 | P136 | `--keep N` removes all but the newest N backups, only once every run was backed up, and those that are left can be restored. `restore --backup N` chooses one. | operations, Backups | held | | At ab9d6347: `--keep 3` under faults in 12 scenes, two survivors restored by number in each. Through an old worker more stay, and it says so. |
-| P137 | A backup has the revocations, and one of any age brings no deleted run back into its cluster. The new cluster needs new tokens. | operations, Backups; guarantees, Orders | broken | R2-N-backups-a-left-out-run-was-called-deleted | No breach in the record. |
+| P137 | A backup has the revocations, and one of any age brings no deleted run back into its cluster. The new cluster needs new tokens. | operations, Backups; guarantees, Orders | held | | No breach in the record. |
 | P138 | A restored cluster delivers nothing before `allow-delivery`, and then goes on only if its runs give the rows that the original has delivered. Otherwise delivery stops, and the status says so. | operations, Backups | held | | Aimed at. |
 | P139 | A plain folder holds what more than half of its reference machines see. Without that majority a submission is refused and a stream waits, naming the missing machines. | guarantees, Inputs | held | | At ab9d6347: one history: with 2 of 5 machines a submission was refused, naming the 3. A stream waited likewise. Differing copies were not tried. |
-| P140 | In a bucket that keeps versions, changes after the submission do no harm. In any other they fail the run. | inputs, first paragraph | unchecked | | Not checked. |
+| P140 | In a bucket that keeps versions, changes after the submission do no harm. In any other they fail the run. | inputs, first paragraph | held | | 16 histories against moto, in which objects were overwritten, deleted or added. A stream without a copy of the input pauses instead of failing. |
 | P141 | A column that only some files have is NULL in the others. A partition folder gives a column, with Hive's escapes and NULLs. A glob reads exactly the files that match. | inputs, Folders and globs | held | | Aimed at. |
 | P142 | A later batch fails its iteration if it lacks a column of the first, or has a value that its type does not hold exactly. | inputs, Streams | held | | Aimed at. |
 | P143 | A run with a stream keeps its own copy of each fixed input of up to 1 GiB, so that input may then change or go. | inputs, Streams | held | | Aimed at. |
 | P144 | A CSV file is read by its options, or its detected delimiter and decimal sign. A column gets the first type that fits every value, no whole number loses a digit, and `01234` stays text. | inputs, CSV files | held | | Aimed at. |
 | P145 | With a declared type, a value that would be rounded or cut is an error. | inputs, CSV files | held | | Aimed at. |
 | P146 | A workflow that compares or orders a column whose type is in doubt, or would count a row of totals, is refused, with the option that settles it. | inputs, CSV files | broken | R2-N-csv-later-batches-raise-no-doubts | Aimed at. |
-| P147 | Dates in the legacy calendar of Spark or Hive, INT96, and fastparquet's zones, durations and `NaT` are read as they were written. Files that disagree on a type are refused. | inputs, Types; CHANGELOG | unchecked | | Not checked. |
+| P147 | Dates in the legacy calendar of Spark or Hive, INT96, and fastparquet's zones, durations and `NaT` are read as they were written. Files that disagree on a type are refused. | inputs, Types; CHANGELOG | held | | Four files of Spark's, 2,003 INT96 values, 16 files of fastparquet, and six pairs of types that disagree. None of Hive's. |
 | P148 | Damage in an input fails the run when it is read. | inputs, Types | held | | At ab9d6347: staged: one damaged page with a checksum fails the run. |
 | P149 | A Delta table gives exactly the rows of its version, with checkpoints, deletion vectors, column mapping and changes of schema. Other reader features, variants, managed tables and shallow clones are refused. | inputs, Delta and Iceberg tables | held | | Aimed at. |
-| P150 | An Iceberg table of versions 1 to 3 gives exactly the rows of its snapshot, with all kinds of deletes, defaults, and changes of schema and partitioning. ORC, Avro, encryption, variants and a folder without a hint are refused. | inputs, Delta and Iceberg tables | unchecked | | Not checked. |
+| P150 | An Iceberg table of versions 1 to 3 gives exactly the rows of its snapshot, with all kinds of deletes, defaults, and changes of schema and partitioning. ORC, Avro, encryption, variants and a folder without a hint are refused. | inputs, Delta and Iceberg tables | held | | A random history of PyIceberg's against a model, Spark's tables with each kind of delete, and 782 tables under faults. Avro and encryption were not tried. |
 | P151 | All tables and views of one PostgreSQL connection are copied at the same moment, and keep their types and values, or are refused. | inputs, Tables of PostgreSQL and of other runs | broken | R2-N-postgres-other-spellings-matched-nothing | Aimed at. |
 | P152 | Another run's table is its one `version`, by default the newest saved, without `_version`. | inputs, Tables of PostgreSQL and of other runs | held | | At ab9d6347: 351 runs over another's table, newest or version 3, whose source was then deleted. |
 | P153 | Partitions, files and row groups that every query's constant filters exclude are not read, and `explain` says how much was skipped. | inputs, Pruning | held | | At ab9d6347: staged: a damaged, pruned partition did no harm, and `explain` gives what was skipped. |
 | P154 | In each partition, batch i ends just before the first record dated `from + i * every` or later, so an outage does not change the batches. Cuts are saved with their versions, and `show --cuts` lists them. New partitions are read from their beginning. | inputs, Kafka | broken | R2-A20 | No breach in the record. |
-| P155 | A record that is no object, does not fit, or is dated over an hour ahead fails its iteration, naming partition and offset, or is one row of `rejects`. | inputs, Kafka | unchecked | | Not checked. |
+| P155 | A record that is no object, does not fit, or is dated over an hour ahead fails its iteration, naming partition and offset, or is one row of `rejects`. | inputs, Kafka | held | | Seven kinds of bad record, through dead and frozen leaders. Dates near the limit were left out. |
 | P156 | A compacted topic and an expired `from` are refused. The run fails if unread records expire, read ones are lost, or the topic is made anew; `fork --refresh` then goes on from the first record dated after batch V. | inputs, Kafka | broken | R2-A6 | Aimed at. |
-| P157 | When a Kafka leader dies or freezes, a run waits only for the election. `lag_ms` says how far it is behind. | operations, Kafka; CHANGELOG | unchecked | | Not checked. |
+| P157 | When a Kafka leader dies or freezes, a run waits only for the election. `lag_ms` says how far it is behind. | operations, Kafka; CHANGELOG | held | | Three real brokers. A deposed leader broke it at e1995913; the scripts that showed that now pass. |
 | P158 | An endless run goes on until it is cancelled or its `until` is true, and with `retain` its disk and memory do not grow. | workflows, Runs without an end | held | | At ab9d6347: staged: about 3 MB of disk over 174,000 versions. Memory was not checked (a known issue). |
 | P159 | The status has `oldest_version`. A new reader begins there and says so. A reader or a restored database that has fallen behind it is refused, and never given a gap. | workflows, Runs without an end | held | | No breach in the record. |
 | P160 | A fork can be made at any saved version but a finished run's last, also of a failed run, and has its parent's parameters, carried tables and next `in_flight` states. | experiments, Forks | held | | No breach in the record. |
@@ -285,16 +286,16 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P178 | Values arrive unchanged, but for microseconds and U+0000. Delivery waits, and says why, if the table refuses a row, would change a value, or is `UNLOGGED`. Commits wait for the disk even with `synchronous_commit = off`. | postgresql, The table | held | | Aimed at. |
 | P179 | Many runs can share a table, told apart by `_run`, `_uid`, `_version` and `_row`, and no run can divert another's rows. | postgresql, The table | held | | No breach in the record. |
 | P180 | The URL and `sslmode` mean what they do in `psql`, and delivery works through PgBouncer, to views, under row-level security and with client certificates. | postgresql, Connections | held | | Aimed at. |
-| P181 | Answers that are being made or read take at most a quarter of a worker's budget (at least 96 MiB, twice that if misjudged). A request without room gets 503 after 5 s, and the client asks again. | operations, Sharing it between analysts | unchecked | | Not checked. |
+| P181 | Answers that are being made or read take at most a quarter of a worker's budget (at least 96 MiB, twice that if misjudged). A request without room gets 503 after 5 s, and the client asks again. | operations, Sharing it between analysts | held | | 120 downloads of 7 MB that nobody read grew a worker of 512 MiB by about 100 MiB. The rest got 503. |
 | P182 | The listed metrics exist and mean what the table says, and a JSON log has one object a line. | operations, Watching it | held | | At ab9d6347: the listed worker metrics exist; `baton_run_saved_version` and `baton_catalog_quorum` agree with the record. Not other meanings, nor JSON logs. |
 | P183 | Every command refuses to start if a `BATON_` variable is unknown or has a bad value, but for those of tests, benchmarks and Kubernetes. | configuration | held | | At ab9d6347: staged: one unknown variable and two bad values. |
 | P184 | The README's commands, `demo --chaos`, the examples, the tutorial, `pip install .` and `scripts/package` work as written. | README; tutorial | held | | At ab9d6347: only `demo --chaos`. |
 | P185 | Each Python call gives what its command gives. `wait` and `follow` raise `RunError` if the run fails or is cancelled, and interrupting a call leaves the run going. | python | held | | Aimed at. |
 | P186 | Tables of Arrow, pandas and Polars go in and come out with their values, or a `BatonError` is raised. `local()` leaves nothing behind. | python | held | | Aimed at. |
-| P187 | Every worker serves the console. Its plots, queues, downloads, comparisons and experiments show the same rows as the commands, never another run's, and any view can be linked to. | commands, The console | unchecked | | Not checked. |
+| P187 | Every worker serves the console. Its plots, queues, downloads, comparisons and experiments show the same rows as the commands, never another run's, and any view can be linked to. | commands, The console | held | | In Chromium, at each of three workers, queues, downloads, a comparison and a plot equalled the commands'. The forms were not tried. |
 | P188 | A run can be read, forked, previewed or used as an input only by those who could have submitted its inputs. To all others it is in no list or metric, and gets 403. Old runs follow a changed restriction. | security, Groups; inputs | held | | At ab9d6347: 1832 requests: an outsider saw no restricted sweep's run, nor one over its table, in any read, list or metric. Not forks, previews or changed restrictions. |
-| P189 | `--restrict-postgres` binds PostgreSQL, Kafka and Iceberg connections, and a table that runs deliver to is an input only for those whom no restriction binds. | security, Groups; operations | unchecked | | Not checked. |
+| P189 | `--restrict-postgres` binds PostgreSQL, Kafka and Iceberg connections, and a table that runs deliver to is an input only for those whom no restriction binds. | security, Groups; operations | held | | An outsider was refused each kind of connection, the member's run and its delivered table. |
 | P190 | A token works only in the cluster that answered when it was made, and only between its dates. Clients send it only over TLS. | security, People | held | | At ab9d6347: staged: a token is refused by a new cluster of the same authority. Not dates. |
 | P191 | Without a quorum a secured worker gives no state or rows. While the catalog is closed, `forget` needs a new admin's token. | security, People; operations, When the catalog restarts | held | | At ab9d6347: only 3 reads without a quorum; staged: `forget` takes only the recovery token. |
 | P192 | Baton's ports take only TLS 1.3, UDP probes are signed, and a node does not start with a certificate that has expired or is for another name. | security, Machines | held | | At ab9d6347: 81 TLS 1.2 handshakes with workers failed. Not UDP, nor certificates. |
-| P193 | Nobody can put their own plan, prepared table or cached column in the place of another's. | security, Groups | unchecked | | Not checked. |
+| P193 | Nobody can put their own plan, prepared table or cached column in the place of another's. | security, Groups | held | | 36 runs of two analysts that differ in one root, value, parameter or function got their own answers. |

@@ -48,3 +48,22 @@ of either commit, and that of the CSV stream in a60eb0ee's warm-up alone. So the
 from about 6171f24f, shortly after a60eb0ee. `baton digest` was the same in all runs of each. The warm-up's odd sum came again too, with the same rows in four files instead of three.
 
 Not measured: ab9d6347, and so the later fixes alone; forks, lake tables, PostgreSQL, Kafka, S3, secured or large fleets, drains and rolling restarts. The results of the two sums were not compared.
+
+## With the fixes since e1995913
+
+The same method, with the seeds 5573 and 5574, against a42355aa. The partitioned folder has the 20 million rows in 28 files that Baton wrote, one in each `day=2026-01-NN/`, each with a column `day` of its own.
+Its run groups by that column in four iterations.
+
+| what | a42355aa | 5a68893d | ratio of medians | the likely cause |
+| --- | --- | --- | --- | --- |
+| `up` | 93, 106, 96 | 111, 103, 109 | 1.14 | |
+| `calibrate`, cold | 680, 666, 656 | 722, 644, 684 | 1.03 | |
+| the same, warm | 549, 487, 560 | 601, 550, 517 | 1.00 | |
+| `daily` | 391, 493, 456 | 451, 430, 355 | 0.94 | |
+| the CSV stream | 444, 408, 377 | 720, 653, 597 | 1.60 | as above |
+| the sum of quotients | 180, 198, 172 | 251, 228, 206 | 1.27 | as above |
+| a backup of those runs | 78, 98, 100 | 110, 106, 83 | 1.08 | each write is read back |
+| the partitioned folder, cold | 105, 100, 110 | 872, 755, 797 | **7.59** | [the column is compared with its folder](bugs/R2-N-lake-a-folder-shadowed-its-files-column.md), as text where statistics do not settle it |
+
+Only the ranges of the CSV stream, the quotients and the partitioned run do not overlap. The causes were not measured apart. `baton digest` was the same in all turns, but for the quotients, whose rounding has changed.
+Kafka, S3, PostgreSQL, secured or large fleets, and later commits were not timed.

@@ -14,7 +14,8 @@ and a workflow or a fork that reads or filters a column that differs is refused.
 with `VARCHAR`. With any other type the values are compared as that, so `DATE` takes times in their own day's folder. The cases for days in the reader and in pruning are gone.
 
 A later batch has no survey, so its reader compares, and fails the iteration. A run of an earlier release keeps the folders' values that it has pinned, and pauses at such a refresh or batch.
-Its forks inherit those pins and that meaning, also for a column that only they read, unless they refresh the input.
+Its forks inherit those pins and that meaning, also for a column that only they read, unless they refresh the input. That is open:
+`test_a_fork_that_begins_to_read_such_a_column_is_refused` is expected to fail.
 
 **Failed attempt.** At first the folder's own type chose it too. The review showed that `filed: DATE` then put every claim of `filed=2024-01-01/` on the first of the month. It also found `007` and `1,5` refused under `x=7/` and `x=1.5/`.
 
@@ -22,5 +23,5 @@ Its forks inherit those pins and that meaning, also for a column that only they 
 
 **Test.** `tests/lake/test_shadowed_columns.py`, `tests/faults/test_upgraded_tables.py::test_files_that_differ_from_their_folders_fail_no_upgraded_run`.
 
-**Cost.** If the files have a partition's column, a submission opens each once more. It decodes that column unless statistics show that it agrees, so it reads CSV files twice.
+**Cost.** If the files have a partition's column, a submission opens each once more. It decodes that column unless statistics show that it agrees, so it reads CSV files twice. [One short run](../what-the-fixes-cost.md) took 7.6 times as long.
 A folder such as `provider=St_Mary` over `St. Mary` needs a declaration, as does one of DuckDB's intervals.

@@ -4,6 +4,7 @@ import json
 from datetime import date, datetime
 
 import pyarrow as pa
+import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 
@@ -20,6 +21,13 @@ WORKFLOW = {
     "steps": {"s": "SELECT " + ", ".join(f"(SELECT sum(paid) FROM {it}) AS {it}" for it in TABLES) + " FROM day"},
     "sinks": {"out": {"from": "s"}},
 }
+
+
+def fleet_of(release, folder):
+    fleet = Fleet(folder, 3, members=1)
+    for node in fleet.nodes:
+        node.binary = release
+    return fleet
 
 
 def test_a_run_goes_on_refreshing_ordinary_tables(tmp_path, earlier):
@@ -108,10 +116,7 @@ def test_files_that_differ_from_their_folders_fail_no_upgraded_run(tmp_path, ear
         sql = "SELECT t.day FROM t, ticks"
         return write(tmp_path / kind, found, sql, inputs=kinds[kind] | ticks, loop={"iterations": 2})
 
-    fleet = Fleet(tmp_path, 3, members=1)
-    for node in fleet.nodes:
-        node.binary = earlier
-    with fleet:
+    with fleet_of(earlier, tmp_path) as fleet:
         fixed, *others = runs = [fleet.submit(*feed(kind, 1)) for kind in kinds]
         for run in runs:
             fleet.wait_for_version(run, 1)
@@ -121,3 +126,14 @@ def test_files_that_differ_from_their_folders_fail_no_upgraded_run(tmp_path, ear
         assert rows_of(fleet, fixed) == [(datetime(2024, 1, 15),)] * 2
         for run in others:
             assert fleet.wait_for_pause(run, "`t")["saved_version"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-folder-shadowed-its-files-column.md")
+def test_a_fork_that_begins_to_read_such_a_column_is_refused(tmp_path, earlier):
+    found = {"t/day=2024-01/a.parquet": pa.table({"id": [1], "day": [date(2024, 1, 15)]})}
+    workflow, data = write(tmp_path / "run", found, "SELECT id FROM t", inputs={"t": "t/"}, loop={"iterations": 2})
+    with fleet_of(earlier, tmp_path) as fleet:
+        fleet.wait_for_phase(run := fleet.submit(workflow, data), "finished")
+        upgrade(fleet, fleet.workers)
+        workflow.write_text(workflow.read_text().replace("SELECT id", "SELECT day"))
+        assert fleet.command("fork", run, "--at", 1, "--file", workflow, check=False).returncode
