@@ -17,3 +17,4 @@ of a table may restart an iteration. A further one is refused until that is save
 **Cost.** A feed that amends such a run more than eight times in one iteration gets errors for the rest of it.
 
 **Attempts that failed.** The first fix overlooked `until`, and had no limit, so a run did not end while its last version kept being amended.
+The second counted amendments in a pause as restarts, as its review found (`test_amendments_in_a_pause_are_no_restarts`).

@@ -12,4 +12,6 @@
 
 **Test.** `tests/faults/test_failing_disks_of_nodes.py::test_a_drain_does_not_count_on_a_full_or_stalled_disk`.
 
-**Cost.** A drain begins one fsync later, and only if two staying machines manage that in 5 s.
+**Cost.** A drain begins a few fsyncs later.
+
+**Attempts that failed.** A limit of 5 s for that write refused a disk that was only slow, as the review found. The disk's own judgement of a stall decides.

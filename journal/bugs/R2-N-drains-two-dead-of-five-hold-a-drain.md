@@ -1,6 +1,6 @@
 # A drain that begins right after two of five machines have died does not end
 
-**State:** fixed.
+**State:** fixed, and open for its cost.
 
 **Found by** the review of the fix for H4.
 
@@ -14,4 +14,6 @@ were not struck off, as `can_spare` wanted three machines that answer, and did n
 
 **Test.** `tests/faults/test_operator_orders.py::test_a_drain_right_after_two_of_five_have_died_ends`.
 
-**Cost.** None. Until the dead return or are forgotten, two of four are no majority of the reference machines, as the status says.
+**Cost.** The roster is left with two machines, as after a drain that begins later. If one of those dies, the struck-off ones cannot enrol until it
+returns or is forgotten. The review of this fix found that, and `test_those_two_can_return_although_one_of_the_last_two_has_died` is expected to fail.
+Until the dead return or are forgotten, two of four are no majority of the reference machines, as the status says.

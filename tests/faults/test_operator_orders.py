@@ -13,7 +13,7 @@ import pytest
 from harness import baton, wait_for
 from harness.feed import FedRun
 
-from .fleet import Fleet, full, kill
+from .fleet import Fleet, full, kill, start
 
 COPIES = """
 inputs: {claims: claims/}
@@ -108,6 +108,19 @@ def test_a_drain_right_after_two_of_five_have_died_ends(tmp_path):
         for worker in dead:
             fleet.command("forget", worker.name)
         run.finish()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-drains-two-dead-of-five-hold-a-drain.md"
+)
+def test_those_two_can_return_although_one_of_the_last_two_has_died(tmp_path):
+    with Fleet(tmp_path, 5, members=1, threads=1) as fleet:
+        asked, fourth, leaver, *dead = fleet.workers
+        kill(dead)
+        baton("drain", leaver.name, "--cluster", asked.address)
+        kill([leaver, fourth])
+        start(dead)
+        submit_copies(fleet, 1)
 
 
 def test_nor_on_a_frozen_one_until_it_wakes(tmp_path):

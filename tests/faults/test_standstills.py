@@ -278,6 +278,20 @@ def test_the_last_iteration_does_not_begin_again_without_end(end, s3, proxy, rea
     assert column(readers, run, "seen", "r") == [0, refused]
 
 
+@pytest.mark.parametrize("iterations", [2, 3])
+def test_amendments_in_a_pause_are_no_restarts(iterations, s3, proxy, readers):
+    with held_in_its_second_iteration(readers, s3, proxy, iterations) as (run, amend):
+        readers.command("pause", run)
+        for rate in range(101, 109):
+            amend("a", rate)
+        readers.command("resume", run)
+        readers.wait_for_phase(run, "running")
+        amend("a", 109, check=False)
+        epoch = readers.wait_for_status(run, "its epoch", lambda it: it["epoch"])["epoch"]
+    # A slow host may restart the iteration by itself.
+    assert column(readers, run, "seen", "r")[1] == 109 or epoch > 3
+
+
 def test_show_finds_a_replacement_behind_an_amendment_of_another_table(s3, proxy, readers):
     with held_in_its_second_iteration(readers, s3, proxy, 3) as (run, amend):
         for rate, table in enumerate("aaaaba", 101):

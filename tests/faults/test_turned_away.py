@@ -2,6 +2,8 @@
 
 import base64
 
+import pytest
+
 from harness import wait_for
 from harness.secured import request
 
@@ -56,6 +58,18 @@ def test_an_older_worker_that_is_refused_is_no_member(tmp_path, earlier):
             straggler.binary = earlier
             wait_for("it to list itself", lists_itself_without_enrolling)
             wait_for("it to be left out", is_left_out)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-upgrade-a-refused-worker-becomes-a-member.md"
+)
+def test_nor_does_it_count_while_it_keeps_being_restarted(tmp_path, earlier):
+    with Fleet(tmp_path, 2, spares=1, members=1) as fleet:
+        straggler = fleet.workers[2]
+        straggler.binary = earlier
+        for _ in range(20):
+            turn_away(straggler)
+            assert not counts(fleet, straggler)
 
 
 def test_a_worker_does_not_list_itself_in_a_cluster_of_a_later_release(tmp_path):

@@ -24,7 +24,6 @@ use crate::{
 };
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 const ASKED_AT_ONCE: usize = 8;
 const MOST_NAMED: usize = 3;
 
@@ -65,10 +64,7 @@ impl Registry {
         let ask = async |other: Member| {
             let process = timeout(ANSWER_TIMEOUT, self.ask_process(&other)).await.unwrap_or(Ok(None));
             let can_save = matches!(process, Ok(Some(_)))
-                && matches!(
-                    timeout(DISK_TIMEOUT, self.fleet.call(&other, &Request::CanKeepFiles)).await,
-                    Ok(Ok(Reply::Yes))
-                );
+                && matches!(self.fleet.call(&other, &Request::CanKeepFiles).await, Ok(Reply::Yes));
             (process, can_save, other)
         };
         let mut answers = stream::iter(Vec::from_iter(others.into_iter().map(ask))).buffer_unordered(ASKED_AT_ONCE);

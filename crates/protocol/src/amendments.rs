@@ -72,7 +72,9 @@ impl RunRecord {
         let unread = all.iter().filter(|it| it.table == table && it.version >= first).map(|it| it.version);
         let next = self.reached_version() + 1 + in_flight;
         let would_be_lost = first < next && (has_until || first == self.last_version());
-        let restarts = if is_under_way { unread.clone().count() } else { 0 };
+        // Each restart is an epoch. Amendments that were made in a pause have restarted nothing.
+        let epochs = self.epoch.saturating_sub(self.saved.map_or(1, |saved| saved.head.epoch));
+        let restarts = if is_under_way { unread.clone().count().min(epochs as usize) } else { 0 };
         let is_spared = restarts >= MOST_RESTARTS && !would_be_lost;
         let is_refused = restarts >= MOST_LAST_RESTARTS && would_be_lost;
         (!is_refused).then(|| unread.fold(if is_spared { next } else { first }, Version::max))
