@@ -290,6 +290,16 @@ def test_a_follower_waits_until_a_restored_run_has_come_as_far_as_its_folder(pla
     assert answer(new, *results)["rows"] == 0
 
 
+def test_but_not_for_another_run_of_that_id(old, new, tmp_path):
+    results = "results", "run", "--out", tmp_path / "out"
+    for cluster, last in [(old, 2), (new, 1)]:
+        feed(data := tmp_path / str(last), *range(1, last + 1))
+        submit(cluster, tmp_path, COUNTER, "run", data)
+        cluster.wait_for_version("run", last)
+    old.command(*results)
+    assert "another run" in refusal(new, *results)
+
+
 def test_a_restored_stream_waits_for_its_data_root_to_be_allowed(place, old, tmp_path):
     feed(data := tmp_path / "data", 1)
     submit(old, tmp_path, COUNTER, "run", data)

@@ -27,8 +27,9 @@ def windowed(keys):
         (BLANK, f"{SUM} WHERE id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM t u WHERE u.paid > t.paid)"),
         (LABELLED, "SELECT paid / (SELECT stddev(paid) FROM t) FROM t WHERE id <> 'Total'"),
         (LABELLED, "SELECT paid / (SELECT max(paid * 0.5) FROM t) FROM t WHERE id <> 'Total'"),
+        (LABELLED, "SELECT paid / (SELECT sum(coalesce(paid, 0)) FROM t) FROM t WHERE id <> 'Total'"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_a_total_that_is_left_out_only_on_one_way_is_refused(file, sql, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, file, sql))
@@ -62,10 +63,25 @@ def test_a_whole_share_a_dash_or_a_null_describes_no_claim(row, cluster, tmp_pat
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
-@pytest.mark.parametrize("other", [f"{SUM} WHERE paid > 0", "SELECT max(paid) FROM t", "SELECT count(*) FROM t"])
+@pytest.mark.parametrize(
+    "other",
+    [
+        f"{SUM} WHERE paid > 0",
+        "SELECT max(paid) FROM t",
+        "SELECT count(*) FROM t",
+        "SELECT sum(CASE WHEN paid > 0 THEN paid END) FROM t",
+    ],
+)
 def test_a_filter_that_lets_a_total_pass_is_not_excused_by_another(other, tmp_path):
     sql = f"SELECT paid / ({other}) FROM t WHERE id <> 'Total'"
     assert "row of totals" in refusal(*write(tmp_path, LABELLED, sql))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
+def test_a_column_that_the_total_leaves_blank_may_be_summed_whole(cluster, tmp_path):
+    file = {"t.csv": "id,paid,rate\nA,100,0.5\nB,200,0.25\nC,50,0.75\nTotal,350,\n"}
+    sql = f"{SUM} WHERE id <> 'Total' AND rate > (SELECT avg(rate) FROM t)"
+    assert rows(cluster, *write(tmp_path, file, sql)) == [(50,)]
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-totals-without-a-label-were-counted.md")

@@ -12,4 +12,6 @@
 
 **Test.** `tests/test_backup_commits.py::test_a_follower_waits_until_a_restored_run_has_come_as_far_as_its_folder`.
 
-**Cost.** None.
+**Cost.** None. A folder with versions that `retain` has let go cannot be compared, and is refused with that reason.
+
+**Attempts that failed.** The first fix also waited for an unrelated run of the same id, as its review showed: `test_but_not_for_another_run_of_that_id`.

@@ -9,8 +9,11 @@
 **Fix.** No label is excused if some `sum`, `avg`, variance or `max` of fractions takes all rows of the input untested (`is_summed_whole` in `crates/sql/src/compile/texts.rs`). A row without a label is harmless
 in a window or an `EXISTS` only if a key that it lacks, or the condition, keeps it from the other rows.
 
-**Left.** A label is still excused if the other query has groups, a join, or a filter that the row passes, such as `paid > 0`. The compiler knows only the label of that row, so it cannot tell this from `region = 'n'`, which drops it.
+**Left.** A label is still excused if the other query has groups, a join, or a filter or `CASE` that the row passes, such as `paid > 0`. The compiler knows only the label of that row, so it cannot tell this from `region = 'n'`, which drops it.
 Nor can it tell `max(paid)` of whole numbers from `max(year)`, which the row lacks. That, `count` and other aggregates are excused too.
+
+**A regression.** For the same reason an untested aggregate of a column that the row leaves blank is refused, and fails the next batch of an upgraded stream. The query needs the filter too.
+`test_a_column_that_the_total_leaves_blank_may_be_summed_whole` is expected to fail. The fix stays, as a halved share is worse. A survey that kept the row's filled columns would mend both.
 
 **Not taken.** Demanding the label on every way to a result. That refuses sound workflows, and fails their streams.
 

@@ -58,8 +58,10 @@ pub async fn carry_on(
     if outcome.is_err()
         && let Ok(mut output) = Output::open(&out, id)
         && client.is_foreign(&mut output)
+        && let Ok(status) = client.status(id).await
+        && output.is_of(&status.uid)
     {
-        catch_up(client, id, &output, until).await?;
+        catch_up(client, status, &output, until).await?;
         require_same_rows(client, id, &output).await?;
         output.accept_cluster()?;
         return fetch(output).await;
@@ -68,10 +70,9 @@ pub async fn carry_on(
 }
 
 /// A restored run begins at its backup's version, and cannot be compared with the folder before it has come as far.
-async fn catch_up(client: &Client, id: &str, output: &Output, until: Until) -> Result<()> {
+async fn catch_up(client: &Client, status: RunStatus, output: &Output, until: Until) -> Result<()> {
     let last = output.last_versions().map(|(_, last)| last).max().unwrap_or(0);
     let is_behind = |status: &RunStatus| status.saved_version < last && !status.phase.has_ended();
-    let status = client.status(id).await?;
     if is_behind(&status) {
         let problem = format!("{} has version {last}, which this cluster has yet to save", output.path().display());
         ensure!(until == Until::End, "{problem}; wait with --follow, or choose another --out");
@@ -94,7 +95,7 @@ async fn require_same_rows(client: &Client, id: &str, output: &Output) -> Result
             last <= status.saved_version
                 && own.exists()
                 && digest::of_table(&theirs, first..=last)? == digest::of_table(&own, first..=last)?,
-            "{} holds {table} up to version {last}, and this cluster does not have the same rows; choose another --out",
+            "{} holds {table} up to version {last}, and this cluster does not have the same rows, or no longer retains them; choose another --out",
             out.display()
         );
     }

@@ -140,6 +140,11 @@ impl Output {
         self.cluster.is_some() && self.owner.as_ref().is_some_and(|owner| owner.cluster != self.cluster)
     }
 
+    /// Whether it holds the run with this uid.
+    pub fn is_of(&self, uid: &str) -> bool {
+        self.owner.as_ref().is_some_and(|owner| owner.uid == uid)
+    }
+
     /// Whether it says which cluster its rows have come from.
     pub fn names_its_cluster(&self) -> bool {
         self.owner.as_ref().is_some_and(|owner| owner.cluster.is_some())

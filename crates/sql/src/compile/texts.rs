@@ -61,13 +61,14 @@ fn is_summed_whole(graph: &Graph, input: usize) -> bool {
     let mut amounts: Vec<BTreeSet<usize>> = Vec::new();
     for node in &graph.nodes {
         let is_amount = |below: NodeId, value: &Expr| {
-            let (mut has_column, mut is_plain) = (false, true);
+            let (mut columns, mut is_plain) = (BTreeSet::new(), true);
+            value.visit(&mut |part| columns.extend(part.as_column()));
             value.visit(&mut |part| {
-                has_column |= part.as_column().is_some();
-                is_plain &=
-                    part.data_type.is_numeric() && part.as_column().is_none_or(|at| amounts[below].contains(&at));
+                // As in a `coalesce`. A test of another column might leave the row out.
+                let tests_itself = columns.len() == 1 && matches!(part.kind, ExprKind::Not(_) | ExprKind::IsNull(_));
+                is_plain &= part.data_type.is_numeric() || tests_itself;
             });
-            has_column && is_plain
+            is_plain && !columns.is_empty() && columns.is_subset(&amounts[below])
         };
         let adds_up = |below: NodeId, call: &AggregateCall| {
             // The greatest whole number may be the latest year, which a row of totals lacks.
