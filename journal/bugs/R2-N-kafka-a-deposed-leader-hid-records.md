@@ -10,14 +10,12 @@
 **Cause.** A new client believed the first broker that it asked. Kafka's leaders have no lease, so the old one went on naming itself and the end of
 its short log.
 
-**Fix.** `kafka/canvass.rs`. A new client, and each question for an offset, first hears so many replicas that the others could not have confirmed a
-record. The library keeps the highest leader epoch. An offset counts as lost only if the true leader's log does not span it, and a topic as absent
-only if no broker that answers knows it.
+**Fix.** `kafka/canvass.rs`. A new client, and each question for an offset, first hears every replica in sync, of which the successor must be one. The library keeps the highest
+leader epoch. An offset counts as lost only if the true leader's log does not span it, and a topic as absent only if no broker that answers knows it.
 
 **Test.** `tests/kafka/test_leaders.py`.
 
-**Cost.** One more round trip for each question, and a connection from each client to each replica. With a `min.insync.replicas` of 1, a run waits
-while a follower that is in sync is silent, as that may have become the leader.
+**Cost.** One more round trip for each question, and a connection from each client to each replica. A run waits while a follower that is in sync is out of reach, as that may have become the leader. Its reason names the broker.
 
-**Attempts that failed.** To hear every replica in sync. The review of that fix showed that one follower out of reach stopped a run, and that a broker
-which was cut off still denied a newer topic.
+**Attempts that failed.** The review of the fix objected to that wait, so 62d3deb7 went on if fewer replicas were silent than `min.insync.replicas`. The next review lowered that setting during the
+outage, which a deposed leader does not learn, and a run finished with 1 of 4 rows.

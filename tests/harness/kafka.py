@@ -42,6 +42,7 @@ log.cleaner.backoff.ms=100
 log.cleaner.dedupe.buffer.size=4000000
 broker.heartbeat.interval.ms=200
 broker.session.timeout.ms={session_ms}
+replica.lag.time.max.ms=3600000
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1

@@ -1,5 +1,7 @@
 """A broker that has lost its controller goes on answering as the leader, although the other has taken its place."""
 
+import signal
+
 import pytest
 from confluent_kafka.admin import AdminClient, NewTopic
 
@@ -8,7 +10,7 @@ from harness import wait_for
 from harness.command import TIMEOUT_S
 from harness.kafka import Kafka, SecondBroker
 
-from .topics import Topic, rows_of
+from .topics import Topic, now_ms, rows_of
 
 
 def replicated(broker, folder, replicas, least_in_sync=1):
@@ -65,11 +67,14 @@ def test_nor_does_it_deny_a_newer_topic(deposed):
         fleet.wait_for_phase(fleet.submit(workflow, topic.folder), "finished")
 
 
-def test_a_silent_follower_that_can_confirm_nothing_alone_is_not_waited_for(tmp_path):
+def test_a_silent_replica_in_sync_is_waited_for_and_named(tmp_path):
+    """It may lead by now, and the other may not know that `min.insync.replicas` was lowered."""
     with Kafka(tmp_path / "leader", session_ms=3_600_000) as leader, SecondBroker(tmp_path / "other", leader) as other:
         topic = replicated(leader, tmp_path, [1, 2], least_in_sync=2)
-        topic.send((0, 0))
-        other.kill()
+        topic.start = now_ms()
         with Fleet(tmp_path / "fleet", 2, members=1, BATON_KAFKA_BUS=leader.address) as fleet:
-            fleet.wait_for_phase(run := topic.submit(fleet, 2), "finished")
-            assert topic.output(fleet, run) == rows_of({1: 1})
+            fleet.wait_for_version(run := topic.submit(fleet), 1)
+            other.process.send_signal(signal.SIGSTOP)
+            waiting = fleet.wait_for_status(run, "the reason", lambda it: "broker 2 is in sync" in (it["reason"] or ""))
+            other.process.send_signal(signal.SIGCONT)
+            fleet.wait_for_version(run, waiting["saved_version"] + 1)

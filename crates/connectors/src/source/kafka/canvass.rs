@@ -1,7 +1,7 @@
 //! Hears enough brokers to know who leads each partition.
 //!
-//! A leader that is cut off from the other brokers goes on answering, with a log that ends too soon. Only its successor, and
-//! those who follow that, are sure to know better. The library keeps the latest leader that it has heard of.
+//! A leader that is cut off from the other brokers goes on answering, with a log that ends too soon. Only its successor is sure
+//! to know better, so each replica in sync must be heard. The library keeps the latest leader that it has heard of.
 
 use std::{
     collections::BTreeSet,
@@ -11,24 +11,21 @@ use std::{
 use parking_lot::Mutex;
 use rdkafka::error::RDKafkaErrorCode as Code;
 
-use super::{
-    native::{Handle, Replicas},
-    retries::is_passing,
-};
+use super::{native::Handle, retries::is_passing};
 
 /// What a client remembers from one canvass to the next.
 #[derive(Default)]
 pub(super) struct Canvass {
     /// They are asked at once, as the broker that the library chooses may be out of reach.
     last_heard: Mutex<BTreeSet<i32>>,
-    /// The topic's `min.insync.replicas`.
-    least_in_sync: Mutex<Option<usize>>,
+    silent: Mutex<Option<i32>>,
 }
 
 impl Canvass {
     /// The topic's id, and how many partitions it has.
     pub fn run(&self, handle: &Handle, limit: Duration) -> Result<(String, usize), Code> {
         let (mut inquiry, began) = (handle.inquire()?, Instant::now());
+        *self.silent.lock() = None;
         let rest = || limit.saturating_sub(began.elapsed());
         inquiry.ask(self.last_heard.lock().clone())?;
         let (mut heard, mut found, mut is_denied) = (BTreeSet::new(), None, false);
@@ -49,12 +46,12 @@ impl Canvass {
             if *id != topic.id {
                 break;
             }
-            *partitions = topic.partitions.len().max(*partitions);
-            inquiry.ask(topic.partitions.iter().flat_map(|it| it.in_sync.clone()))?;
+            *partitions = topic.partitions.max(*partitions);
+            inquiry.ask(topic.in_sync.iter().copied())?;
             let Some(broker) = topic.broker else { continue };
             heard.insert(broker);
-            let are_known = |least| topic.partitions.iter().all(|it| is_leader_known(it, &heard, least));
-            if are_known(1) || are_known(self.least_in_sync(handle, broker, rest())?) {
+            *self.silent.lock() = topic.in_sync.difference(&heard).next().copied();
+            if topic.in_sync.is_subset(&heard) {
                 *self.last_heard.lock() = heard;
                 return Ok((topic.id, *partitions));
             }
@@ -62,26 +59,8 @@ impl Canvass {
         Err(if is_denied && found.is_none() { Code::UnknownTopicOrPartition } else { Code::OperationTimedOut })
     }
 
-    fn least_in_sync(&self, handle: &Handle, broker: i32, limit: Duration) -> Result<usize, Code> {
-        let mut least = self.least_in_sync.lock();
-        if least.is_none() {
-            *least = handle.settings(Some(broker), limit)?.get("min.insync.replicas").and_then(|it| it.parse().ok());
-        }
-        Ok(*least.get_or_insert(1))
+    /// A broker for whose answer the last canvass has waited in vain, though others gave theirs.
+    pub fn silent(&self) -> Option<i32> {
+        *self.silent.lock()
     }
-}
-
-/// Whether the replicas that have not been `heard` could not have confirmed a record by themselves.
-fn is_leader_known(Replicas { all, in_sync }: &Replicas, heard: &BTreeSet<i32>, least_in_sync: usize) -> bool {
-    in_sync.is_subset(heard) || all.difference(heard).count() < least_in_sync.min(all.len())
-}
-
-#[test]
-fn a_silent_follower_is_waited_for_only_if_it_could_confirm_records() {
-    let known = |in_sync: &[i32], heard: &[i32], least| {
-        let replicas = Replicas { all: [1, 2, 3].into(), in_sync: in_sync.iter().copied().collect() };
-        is_leader_known(&replicas, &heard.iter().copied().collect(), least)
-    };
-    assert!(known(&[1, 2, 3], &[1, 2], 2) && known(&[1, 2], &[1, 2], 1));
-    assert!(!known(&[1, 2, 3], &[1, 2], 1) && !known(&[1, 2], &[1], 2) && !known(&[1], &[], 4));
 }

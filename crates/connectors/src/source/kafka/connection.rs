@@ -148,7 +148,7 @@ impl Client {
 
     /// Refuses a topic whose configuration lets the brokers compact it.
     pub fn check_uncompacted(&self) -> Result<()> {
-        let settings = patiently(|limit| self.handle.settings(None, limit)).map_err(|code| self.explain(code))?;
+        let settings = patiently(|limit| self.handle.settings(limit)).map_err(|code| self.explain(code))?;
         if settings.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
             let problem = "is compacted, so its batches would depend on when they are read; use a topic with cleanup.policy=delete";
             return Err(InputError::unsupported(&self.path, problem));
@@ -192,7 +192,13 @@ impl Client {
             Code::TopicAuthorizationFailed => {
                 InputError::denied(path, format!("the user in {variable} needs Read and DescribeConfigs on the topic"))
             }
-            Code::OperationTimedOut => InputError::unsettled(path, format!("the brokers in {variable} do not answer")),
+            Code::OperationTimedOut => {
+                let which = self.canvass.silent().map(|it| format!(": broker {it} is in sync, and must be heard"));
+                InputError::unsettled(
+                    path,
+                    format!("the brokers in {variable} do not answer{}", which.unwrap_or_default()),
+                )
+            }
             _ => InputError::unsettled(path, code),
         }
     }

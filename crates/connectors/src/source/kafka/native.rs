@@ -52,13 +52,8 @@ pub(super) struct Description {
     /// Unless the library has chosen it.
     pub broker: Option<i32>,
     pub id: String,
-    pub partitions: Vec<Replicas>,
-}
-
-/// The brokers that have a partition.
-pub(super) struct Replicas {
-    pub all: BTreeSet<i32>,
-    /// Its leader, and those who could be elected.
+    pub partitions: usize,
+    /// The brokers that lead one of them, or could be elected to.
     pub in_sync: BTreeSet<i32>,
 }
 
@@ -91,13 +86,12 @@ impl Handle {
     }
 
     /// The topic's configuration.
-    pub fn settings(&self, broker: Option<i32>, limit: Duration) -> Result<HashMap<String, String>, Code> {
+    pub fn settings(&self, limit: Duration) -> Result<HashMap<String, String>, Code> {
         let (queue, kind) = (self.queue()?, rd_kafka_ResourceType_t::RD_KAFKA_RESOURCE_TOPIC);
-        let options = self.options(broker)?;
         // SAFETY: the request copies its arguments. All that is read belongs to `event`, which lives to the end of the block.
         unsafe {
             let mut resource = rd_kafka_ConfigResource_new(kind, self.name.as_ptr());
-            rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, options.0, queue.0);
+            rd_kafka_DescribeConfigs(self.consumer.client().native_ptr(), &mut resource, 1, null(), queue.0);
             rd_kafka_ConfigResource_destroy(resource);
             let event = self.answer(&queue, limit)?;
             let result = rd_kafka_event_DescribeConfigs_result(event.0);
@@ -202,15 +196,13 @@ impl Inquiry<'_> {
                 let topic = *list(rd_kafka_DescribeTopics_result_topics, result).first().ok_or(Code::BadMessage)?;
                 check(rd_kafka_error_code(rd_kafka_TopicDescription_error(topic)))?;
                 let id = text(rd_kafka_Uuid_base64str(rd_kafka_TopicDescription_topic_id(topic)));
-                let ids = |nodes: Vec<_>| nodes.into_iter().map(|it| rd_kafka_Node_id(it)).collect();
-                let replicas = |it| Replicas {
-                    all: ids(list(rd_kafka_TopicPartitionInfo_replicas, it)),
-                    in_sync: ids(list(rd_kafka_TopicPartitionInfo_isr, it)),
-                };
+                let partitions = list(rd_kafka_TopicDescription_partitions, topic);
+                let in_sync = partitions.iter().flat_map(|&it| list(rd_kafka_TopicPartitionInfo_isr, it));
                 Ok(Description {
                     broker: self.asked[rd_kafka_event_opaque(event.0).addr()],
                     id: id.replace('+', "-").replace('/', "_"),
-                    partitions: list(rd_kafka_TopicDescription_partitions, topic).into_iter().map(replicas).collect(),
+                    partitions: partitions.len(),
+                    in_sync: in_sync.map(|it| rd_kafka_Node_id(it)).collect(),
                 })
             }
         })
