@@ -95,6 +95,8 @@ def test_a_run_without_files_does_not_read_its_data_root(tmp_path):
         run = outsider.finish(reading(plain))
         outsider.cluster.command("status", outsider.fork(run, 1), "--follow")
         assert REFUSED in refusal(outsider, reading(secret))
+        for root in restricted, restricted / "missing":
+            assert "only for the group" in outsider.refusal("submit", outsider.file(reading(plain)), "--data", root)
         assert REFUSED in outsider.refusal("status", admin.fork(admin.finish(reading(secret)), 1))
 
 
@@ -106,9 +108,9 @@ def delivering(database, folder, *options):
 def wait_for_version_2_or_a_stop(cluster, run):
     def has_settled():
         [delivery] = cluster.status(run)["deliveries"]
-        return delivery["version"] == 2 or REFUSED in (delivery["reason"] or "")
+        return (delivery["version"] == 2 or REFUSED in (delivery["reason"] or "")) and delivery
 
-    wait_for("the delivery to end", has_settled)
+    return wait_for("the delivery to end", has_settled)
 
 
 @pytest.mark.parametrize("way", ["stream", "refresh", "earlier"])
@@ -141,7 +143,11 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         assert database.query("SELECT name FROM his") == [("Joe",)]
 
 
-def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(earlier, tmp_path, monkeypatch):
+BY_NAME = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-closed-run-went-on-delivering.md")
+
+
+@pytest.mark.parametrize("group", ["siu", pytest.param("audit", marks=BY_NAME)])
+def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(group, earlier, tmp_path, monkeypatch):
     (restricted := tmp_path / "data/open/siu").mkdir(parents=True)
     monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
     with Postgres() as database, delivering(database, tmp_path, "--restrict-data", f"{restricted}=siu") as cluster:
@@ -150,9 +156,10 @@ def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(ea
         run = insider.submit(reading("siu/{iteration}/", **table("hers")))
         baton("down", "--dir", cluster.folder)
         monkeypatch.undo()
+        cluster.options[cluster.options.index(f"{restricted}=siu")] = f"{restricted}={group}"
         cluster.up()
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
-        wait_for("its delivery", lambda: cluster.status(run)["deliveries"][0]["version"] == 2)
+        assert (wait_for_version_2_or_a_stop(cluster, run)["version"] == 2) == (group == "siu")
 
 
 def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):

@@ -1,6 +1,6 @@
 # A run that was closed to its owner went on delivering to their database
 
-**State:** fixed.
+**State:** fixed, but for the case under Left.
 
 **Found by:** a second reading of the fix for S3.
 
@@ -17,3 +17,5 @@ has read. If they fall short, delivery waits and says why. Earlier releases stor
 **Cost.** One more read of the run's record for each page. If a restriction gets other groups, the runs of the old ones stop delivering until a `resume`.
 
 In a run of an earlier release that holds for insiders and admins too, and for an old restriction that it met only through a lake's catalog.
+
+**Left.** The review of this fix found that such a run goes on if a restriction that it has met gets other groups: only its name was stored. The control's case `audit` is a strict xfail.

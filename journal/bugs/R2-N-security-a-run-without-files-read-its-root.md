@@ -13,3 +13,5 @@
 **Test.** `tests/test_real_sources.py::test_a_run_without_files_does_not_read_its_data_root`.
 
 **Cost.** A run of an earlier release keeps the root among its sources, and needs an admin's `resume` after such a restriction.
+
+**An attempt that failed.** Not to judge such a root at all. The review found that outsiders could then probe for folders. So a root within a restricted folder is refused.

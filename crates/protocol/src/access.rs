@@ -104,6 +104,9 @@ impl Clearance {
     /// The sources of a new run whose inputs are at `paths` below `root`, if the client may read them.
     pub fn sources(&self, root: &str, paths: &[String]) -> Result<Sources, Refusal> {
         let mut sources = Sources::new(root, paths);
+        // Even a run without files shows whether its root exists.
+        let mut above = self.restrictions.data.iter().filter(|it| it.holds(Path::new(&sources.root)));
+        above.try_for_each(|it| self.require(it, "the data in"))?;
         for restriction in self.restrictions.data.iter().filter(|it| it.applies_to(&sources)).collect::<Vec<_>>() {
             self.require(restriction, "the data in")?;
             sources.restricted_by.push(restriction.name.clone());
@@ -269,7 +272,11 @@ impl Restriction {
 
     /// Whether it lies above `place`, or within it.
     fn overlaps(&self, place: &Path) -> bool {
-        [&self.name, &self.real_name].iter().any(|name| place.starts_with(name) || covers(place, Path::new(name)))
+        self.holds(place) || [&self.name, &self.real_name].iter().any(|name| covers(place, Path::new(name)))
+    }
+
+    fn holds(&self, place: &Path) -> bool {
+        place.starts_with(&self.name) || place.starts_with(&self.real_name)
     }
 }
 
