@@ -21,7 +21,7 @@ with an independent implementation. [journal/checking-drains-and-upgrades.md](ch
 A recorded check of ab9d6347 (16 scenes, 571 runs, 72,985 operations, 173 faults; secured clusters, five catalog members and rolling upgrades among them) showed no wrong or lost row.
 One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older.
 
-Of the 193 promises, 180 held, and 13 are broken.
+Of the 193 promises, 179 held, and 14 are broken.
 
 ## Versions and answers
 
@@ -242,7 +242,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P134 | A machine can be added, restarted, or replaced with an empty disk at any time: later runs use it, and its copies are made again. A drained worker that starts again is used again. | operations, Changing it | held | | No breach in the record. |
 | P135 | `backup` works while the cluster does, and copies only what is new. `backup` and `restore` carry on if they are run again, name any damaged run, finish the others, and fail. | operations, Backups | held | | No breach in the record. |
 | P136 | `--keep N` removes all but the newest N backups, only once every run was backed up, and those that are left can be restored. `restore --backup N` chooses one. | operations, Backups | held | | At ab9d6347: `--keep 3` under faults in 12 scenes, two survivors restored by number in each. Through an old worker more stay, and it says so. |
-| P137 | A backup has the revocations, and one of any age brings no deleted run back into its cluster. The new cluster needs new tokens. | operations, Backups; guarantees, Orders | held | | No breach in the record. |
+| P137 | A backup has the revocations, and one of any age brings no deleted run back into its cluster. The new cluster needs new tokens. | operations, Backups; guarantees, Orders | broken | R2-N-backups-a-newer-backup-keeps-a-deleted-run | No breach in the record. |
 | P138 | A restored cluster delivers nothing before `allow-delivery`, and then goes on only if its runs give the rows that the original has delivered. Otherwise delivery stops, and the status says so. | operations, Backups | held | | Aimed at. |
 | P139 | A plain folder holds what more than half of its reference machines see. Without that majority a submission is refused and a stream waits, naming the missing machines. | guarantees, Inputs | held | | At ab9d6347: one history: with 2 of 5 machines a submission was refused, naming the 3. A stream waited likewise. Differing copies were not tried. |
 | P140 | In a bucket that keeps versions, changes after the submission do no harm. In any other they fail the run. | inputs, first paragraph | held | | 16 histories against moto, in which objects were overwritten, deleted or added. A stream without a copy of the input pauses instead of failing. |

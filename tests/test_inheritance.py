@@ -88,10 +88,15 @@ def test_each_stream_is_compared_by_itself(runs, cluster):
     assert "batch 3 of `late`" in runs.failure(runs.fork(parent, 2, "--refresh", "today"))
 
 
-def test_a_fork_reads_more_columns_only_of_batches_that_were_not_written_again(runs):
+def two_large_batches(runs):
     paid, fee = np.random.default_rng(1).integers(0, 10**12, (2, 200_000))
     for day in (1, 2):
         runs.batch(day, {"paid": paid, "fee": fee})
+    return paid, fee
+
+
+def test_a_fork_reads_more_columns_only_of_batches_that_were_not_written_again(runs):
+    paid, fee = two_large_batches(runs)
     short = DAILY | {"loop": {"iterations": 2}}
     parent = runs.finish(short | giving("SELECT sum(paid) AS total FROM today"))
     wider = "--file", runs.file(short | giving("SELECT sum(fee) AS total FROM today WHERE paid % 2 = 0"))
@@ -265,9 +270,7 @@ def test_a_forks_failed_iteration_is_previewed_stream_by_stream(runs, cluster):
 
 
 def test_a_fork_reads_more_columns_of_a_true_copy_of_a_batch(runs):
-    paid, fee = np.random.default_rng(1).integers(0, 10**12, (2, 200_000))
-    for day in (1, 2):
-        runs.batch(day, {"paid": paid, "fee": fee})
+    paid, fee = two_large_batches(runs)
     short = DAILY | {"loop": {"iterations": 2}}
     parent = runs.finish(short | giving("SELECT sum(paid) AS total FROM today"))
     runs.batch(2, {"paid": paid, "fee": fee})

@@ -1,5 +1,6 @@
 """Rights go by where a run's rows really come from, whatever its workflow calls them."""
 
+import json
 import shutil
 
 import pyarrow as pa
@@ -7,13 +8,14 @@ import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog.rest import RestCatalog
 
-from harness import baton, wait_for
+from harness import BATON, baton, wait_for
 from harness.postgres import Postgres
 from harness.seaweed import IcebergCatalog
 from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
 from lake.conftest import Lake
 from lake.test_iceberg import create, newest, store_options
+from test_cluster_rights import restart
 
 ROWS = pa.table({"informant": ["Joe", "Eve"], "unit": ["motor", "siu"]})
 REFUSED = "restricted to groups"
@@ -285,3 +287,23 @@ def test_a_run_is_restricted_with_the_place_of_its_tables_log(linked, rows, tmp_
         cluster.up()
         _, outsider = people(cluster, tmp_path)
         assert REFUSED in outsider.refusal("status", run)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-an-admins-run-is-bound-after-an-upgrade.md")
+def test_no_restriction_binds_what_an_admin_submits_during_an_upgrade(earlier, tmp_path, monkeypatch):
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with Postgres() as database, delivering(database, tmp_path) as cluster:
+        insider, outsider = people(cluster, tmp_path)
+        insider.batch(1, {"name": ["Joe"]}, "open/siu")
+        restart(cluster, 1, lambda command: [BATON, *command[1:]])
+        workflow = json.dumps(reading("open/siu/{iteration}/", **table("report")))
+        body = {"id": "run", "workflow": workflow, "data": str(cluster.data), "owner": "op"}
+        assert cluster.request("POST", "/v1/runs", cluster.token("op", "--admin"), body, worker=1).status == 200
+        monkeypatch.undo()
+        restart(cluster, 0, lambda command: [BATON, *command[1:], "--restrict-data", f"{cluster.data}/open/siu=siu"])
+        wait_for(
+            "the restriction",
+            lambda: cluster.request("GET", "/v1/runs/run", outsider.cluster.token, worker=1).status == 403,
+        )
+        insider.batch(2, {"name": ["Eve"]}, "open/siu")
+        assert wait_for_version_2_or_a_stop(cluster, "run")["version"] == 2

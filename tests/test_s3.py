@@ -397,11 +397,15 @@ def test_a_gateways_page_is_not_pinned_as_a_file_of_a_batch(s3, proxy, cluster, 
     assert not faults and len(pq.read_table(tmp_path / "got/sinks/t")) == 2
 
 
-def test_a_gateways_page_does_not_pass_for_a_change_of_a_file(s3, proxy, cluster, tmp_path):
+WITH_RANGES = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-s3-a-maintenance-page-failed-a-run.md")
+
+
+@pytest.mark.parametrize("page", ["unmatched_page", pytest.param("part_of_page", marks=WITH_RANGES)])
+def test_a_gateways_page_does_not_pass_for_a_change_of_a_file(page, s3, proxy, cluster, tmp_path):
     bucket = s3.new_bucket()
     for key in ("t/1/a.csv", "t/1/_SUCCESS", "t/2/a.csv", "t/2/_SUCCESS"):
         s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
-    proxy.fault = lambda method, path: "unmatched_page" if method == "GET" and "2/a.csv" in path else None
+    proxy.fault = lambda method, path: page if method == "GET" and "2/a.csv" in path else None
     (workflow := tmp_path / "w.yaml").write_text(
         "inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
     )

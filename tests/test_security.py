@@ -362,6 +362,7 @@ def test_secrets_are_in_no_log_answer_or_readable_file(tmp_path):
 
     secret_files = [*cluster.authority.rglob("*.key"), cluster.authority / "admin.token"]
     assert len(secret_files) == 4 and {file.stat().st_mode & 0o777 for file in secret_files} == {0o600}
+    assert {file.stat().st_mode & 0o777 for file in cluster.authority.rglob("tokens.pub")} == {0o600}
     keys = [line for file in secret_files for line in file.read_text().split("\n") if len(line) > 40]
     secrets = [secret.split(".")[-1] for secret in (ann.token, expired, *keys)]
     others = [file for file in cluster.folder.rglob("*") if file.is_file() and file not in secret_files]

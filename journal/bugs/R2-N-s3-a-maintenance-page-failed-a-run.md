@@ -1,6 +1,7 @@
 # A gateway's maintenance page failed a run
 
-**State:** fixed.
+**State:** fixed, but for a page whose server heeds `Range` and ignores `If-Match`. The review of the fix showed that with a mock. It answers just as a store
+that ignores `If-Match` does for a changed object. The test's case `part_of_page` is expected to fail.
 
 **Found by:** the independent check of the connectors under faults.
 

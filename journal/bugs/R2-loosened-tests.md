@@ -45,6 +45,7 @@ The test of the fourth silent cut would pass if a slow host used up 8 of the 30 
 | The console's preview of a version that a fork never had | Kept. It demanded another version in its place. `test_no_version_stands_in_for_one_that_a_run_never_had` has the case. |
 | The story `handovers` writes the mark of a drain itself | Kept. A drain is refused while its worker's peers do not answer, so only a write that lands late gives that history. |
 | `record_backups.py` restores with this release's client | Kept. The earlier client cannot read runs that were submitted after the upgrade. It still makes the backups. |
+| `test_a_drain_right_after_two_of_five_have_died_ends` | The expected failure that it replaces allowed 50 s, and a refusal. It demands the end, but in 120 s. Its reader measured 37 s, and found that **needlessly loose**. |
 
 ## Failed by chance
 

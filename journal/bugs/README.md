@@ -651,12 +651,15 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [M7: a LightGBM file without its end lost its categories](R2-M7-a-file-without-its-end.md) | fixed |
 | [M8, K9: a `dart` regressor was beyond the promised bound](R2-M8-dart-beyond-the-bound.md) | fixed |
 | [M9: two kinds of sound model were refused](R2-M9-sound-models-refused.md) | fixed |
-| [N: A fourth correction in the last iteration was void](R2-N-amendments-a-fourth-correction-was-lost.md) | fixed, but H11 is open again for the last version (`test_the_last_iteration_does_not_begin_again_without_end`, a strict xfail) |
+| [N: A fourth correction in the last iteration was void](R2-N-amendments-a-fourth-correction-was-lost.md) | fixed |
 | [N: `show` listed a replaced amendment as in force](R2-N-amendments-show-missed-a-replacement.md) | fixed |
+| [The API's description called a cut's digest an integer](R2-N-api-a-cuts-digest-was-called-an-integer.md) | fixed |
 | [N: One bad bit of a root's format stopped every backup](R2-N-backups-a-damaged-format-stopped-all-backups.md) | fixed |
 | [N: An older backup brought a deleted run back under a reused id](R2-N-backups-a-deleted-run-came-back-under-a-reused-id.md) | fixed |
+| [A gateway's page passed for a stored backup](R2-N-backups-a-gateways-page-passed-for-a-write.md) | fixed |
 | [N: An older backup called a left-out run deleted](R2-N-backups-a-left-out-run-was-called-deleted.md) | fixed |
 | [N: A moved folder passed for a copy](R2-N-backups-a-moved-folder-passed-for-a-copy.md) | fixed |
+| [A newer backup of a42355aa's keeps a run that an older one has brought](R2-N-backups-a-newer-backup-keeps-a-deleted-run.md) | open |
 | [N: A repeated `restore` undid `allow-delivery`](R2-N-backups-a-repeated-restore-held-deliveries.md) | fixed |
 | [N: A worker of the original served the cluster that replaced it](R2-N-backups-a-worker-of-the-original-served-the-new-cluster.md) | fixed |
 | [N: A wrong `--allow-data` failed a restored stream for good](R2-N-backups-a-wrong-data-root-failed-a-stream.md) | fixed |
@@ -664,11 +667,14 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A run that could be read failed every backup](R2-N-backups-lost-files-failed-every-backup.md) | fixed |
 | [A diverged catalog member counted towards a quorum](R2-N-catalog-a-diverged-member-counted-towards-a-quorum.md) | fixed |
 | [A catalog member that was rejoining waited for good, with the only copy of some writes set aside](R2-N-catalog-a-learner-had-given-up-the-only-copy.md) | fixed |
+| [N: A mirror was replaced while it read the first pages of a snapshot](R2-N-catalog-a-mirror-was-replaced-during-its-first-pages.md) | fixed |
 | [A catalog member's note of leaving kept three of five from rebuilding](R2-N-catalog-a-note-of-leaving-blocked-a-rebuild.md) | fixed |
 | [N: A member with a read-only disk kept the others from rebuilding](R2-N-catalog-a-read-only-disk-blocked-the-rebuild.md) | fixed |
 | [The catalog rebuilt from a laggard and a disk that was known to be old](R2-N-catalog-a-rebuild-from-an-old-disk.md) | fixed |
+| [A catalog member whose disk hangs kept the two others from a quorum](R2-N-catalog-a-stalled-disk-kept-the-quorum-away.md) | fixed |
 | [Two catalog members that had missed a rebuild drew the others back, and writes were lost](R2-N-catalog-two-members-that-missed-a-rebuild.md) | fixed |
 | [A key that was no time found no rows](R2-N-clients-a-bad-time-found-no-rows.md) | fixed |
+| [A follower did not wait for a restored run](R2-N-clients-a-follower-did-not-wait-for-a-restored-run.md) | fixed |
 | [Python turned values into texts, and times into days](R2-N-clients-python-changed-values.md) | fixed |
 | [Python gave a retained run's tail in silence](R2-N-clients-python-hid-that-versions-were-gone.md) | fixed |
 | [Python took a dict's keys for its values](R2-N-clients-python-took-keys-for-values.md) | fixed |
@@ -681,7 +687,8 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-N: an enlarged editor snapped back](R2-N-console-an-enlarged-editor-snapped-back.md) | fixed |
 | [R2-N: a filter of two conditions gave no rows](R2-N-console-two-conditions-gave-no-rows.md) | fixed |
 | [N: a drain left runs without a coordinator for seconds](R2-N-coordinator-a-drain-left-runs-without-a-coordinator.md) | fixed |
-| [N: A failed save of a failed iteration's digests leaves a small file](R2-N-core-a-failed-save-leaves-a-small-file.md) | open |
+| [N: A failed save of a failed iteration's digests leaves a small file](R2-N-core-a-failed-save-leaves-a-small-file.md) | fixed where disks refuse the file |
+| [N: After a restart beside a full disk, a status went back to version 0](R2-N-core-a-status-went-back-after-a-restart.md) | fixed |
 | [A batch in which pandas wrote `5.0` failed a stream of whole numbers](R2-N-csv-a-blank-in-a-pandas-batch-failed-a-stream.md) | fixed |
 | [A declared type changed a whole number](R2-N-csv-a-declared-type-changed-a-whole-number.md) | fixed |
 | [A filter that missed a row of totals let it be counted](R2-N-csv-a-filter-missed-the-totals.md) | fixed |
@@ -689,6 +696,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A later batch mixed decimal signs in one column](R2-N-csv-a-later-batch-mixed-decimal-signs.md) | fixed |
 | [A refresh turned a ratio into a division of integers](R2-N-csv-a-refresh-changed-a-division.md) | fixed |
 | [A refreshed value that the kept type cannot hold fails the run](R2-N-csv-a-refresh-that-does-not-fit-fails.md) | fixed |
+| [A row of totals that one query left out counted in another](R2-N-csv-a-total-counted-in-another-query.md) | fixed, and open for the case under Left |
 | [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed, and open for the case under Cost |
 | [A claim with a total loss was taken for a row of totals](R2-N-csv-a-total-loss-failed-a-stream.md) | fixed |
 | [A refresh without values made a column forget that it is text](R2-N-csv-an-empty-refresh-forgot-a-type.md) | fixed |
@@ -698,12 +706,13 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A stream's later batches raise no doubts about a type](R2-N-csv-later-batches-raise-no-doubts.md) | open |
 | [Many sound amounts were taken for codes](R2-N-csv-many-amounts-were-taken-for-codes.md) | fixed |
 | [Padded amounts with signs, and the dates of Java and JavaScript, were ordered as text](R2-N-csv-signed-amounts-were-ordered-as-text.md) | fixed |
+| [Some quantities and months are ordered as text](R2-N-csv-some-quantities-are-ordered-as-text.md) | open |
 | [Some rows of totals are still counted](R2-N-csv-some-totals-are-still-counted.md) | fixed |
-| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | fixed |
+| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | fixed, and open for any row but the last |
 | [A day of whole amounts failed a stream that drops duplicates](R2-N-csv-whole-amounts-failed-a-stream.md) | fixed |
 | [N: A copy took its own versions for the original's](R2-N-delivery-a-copy-took-its-versions-for-the-originals.md) | fixed |
 | [N: A table that a view only looked up stopped delivery](R2-N-delivery-a-looked-up-table-stopped-a-view.md) | fixed |
-| [N: A moved cluster disowned the deliveries of its finished runs](R2-N-delivery-a-moved-cluster-disowned-finished-runs.md) | fixed for one move; open for a second |
+| [N: A moved cluster disowned the deliveries of its finished runs](R2-N-delivery-a-moved-cluster-disowned-finished-runs.md) | fixed |
 | [N: A nanosecond or a U+0000 stopped delivery to Baton's own table](R2-N-delivery-a-nanosecond-stopped-batons-own-table.md) | fixed |
 | [N: A rolling upgrade made a restored run differ](R2-N-delivery-a-rolling-upgrade-made-a-run-differ.md) | fixed |
 | [N: A table that could not be searched got no new run](R2-N-delivery-a-table-that-could-not-be-searched.md) | fixed |
@@ -711,7 +720,9 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A version without rows made a restored run differ](R2-N-delivery-an-empty-version-made-a-run-differ.md) | fixed |
 | [N: Another cluster's rows counted as delivered](R2-N-delivery-another-clusters-rows-counted.md) | fixed |
 | [A late copy of a drain took a restarted worker away](R2-N-drains-a-late-copy-took-a-restarted-worker-away.md) | fixed |
-| [A drain that begins right after two of five machines have died does not end](R2-N-drains-two-dead-of-five-hold-a-drain.md) | open |
+| [A drain counted on a machine that could not save](R2-N-drains-a-machine-that-cannot-save-was-counted-on.md) | fixed |
+| [A drain took a machine that was back for lost](R2-N-drains-a-machine-that-was-back-counted-as-lost.md) | fixed |
+| [A drain that begins right after two of five machines have died does not end](R2-N-drains-two-dead-of-five-hold-a-drain.md) | fixed, and open for its cost |
 | [A fork over a replaced input was told to try again, which could not help](R2-N-forks-a-fork-was-told-to-try-again-in-vain.md) | fixed |
 | [A fork was accepted although it needed more of a later refresh than was left](R2-N-forks-a-later-refresh-paused-a-fork-for-good.md) | fixed |
 | [`preview --refresh` failed for an input that is another run's table](R2-N-forks-a-preview-could-not-refresh-a-captured-table.md) | fixed |
@@ -727,16 +738,19 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-N-inputs: One machine's copy decided a column that only a fork reads](R2-N-inputs-one-copy-decided-a-forks-new-column.md) | fixed |
 | [R2-N: `Prämie` and `PRÄMIE` were two columns](R2-N-inputs-two-spellings-with-an-accent.md) | fixed |
 | [A compaction during a pause lost records](R2-N-kafka-a-compaction-during-a-pause-lost-records.md) | fixed |
+| [A deposed leader hid records, and failed runs](R2-N-kafka-a-deposed-leader-hid-records.md) | fixed |
 | [After an outage, one late record made rejects of sound ones](R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md) | fixed |
 | [A restart failed a run that waited for its `from`](R2-N-kafka-a-restart-before-from-failed-the-run.md) | fixed if the run goes on before its `from`, and open otherwise |
 | [An emptied partition refused any past `from`](R2-N-kafka-an-emptied-partition-refused-any-past-from.md) | fixed while the brokers know the dates of what was removed, and open otherwise |
 | [One old record that was dated ahead failed every new run](R2-N-kafka-an-old-record-dated-ahead-failed-every-run.md) | fixed |
 | [R2-N: An open transaction emptied the batches of other producers' records](R2-N-kafka-an-open-transaction-emptied-batches.md) | fixed |
 | [Late records behind one that was dated ahead vanished](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md) | fixed |
-| [A busy Delta table could not be submitted](R2-N-lake-a-busy-delta-table-was-refused.md) | fixed in a shared folder, and open for copies |
-| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed, and open for a snapshot without totals |
+| [A busy Delta table could not be submitted](R2-N-lake-a-busy-delta-table-was-refused.md) | fixed, and open for copies of an Iceberg table |
+| [A partition's folder shadowed its files' own column](R2-N-lake-a-folder-shadowed-its-files-column.md) | fixed, but a folder of DuckDB's intervals is refused though it agrees (`test_an_interval_agrees_with_duckdbs_folder`, a strict xfail) |
+| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed, and open for some snapshots without totals |
 | [A `metadata` folder refused every input beside it](R2-N-lake-a-metadata-folder-refused-its-neighbours.md) | fixed |
 | [A coarser partition value replaced a file's own](R2-N-lake-a-partition-replaced-exact-values.md) | fixed |
+| [A refresh read a table without its log as plain files](R2-N-lake-a-refresh-read-a-table-as-plain-files.md) | fixed |
 | [An upgrade never checked a table's partition values](R2-N-lake-an-upgrade-never-checked-partition-values.md) | fixed |
 | [An upgrade stopped ordinary runs over lake tables](R2-N-lake-an-upgrade-stopped-ordinary-runs.md) | fixed |
 | [Credentials for one prefix of the data root could not read it](R2-N-lake-credentials-for-one-prefix-were-refused.md) | fixed |
@@ -746,52 +760,71 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A failed amendment took effect after later orders](R2-N-orders-a-failed-amendment-took-effect-late.md) | fixed |
 | [The list denied a run whose delete had failed](R2-N-orders-a-list-denied-a-run.md) | fixed |
 | [An acknowledged amendment was lost when the catalog came back empty](R2-N-orders-an-acknowledged-amendment-was-lost.md) | fixed |
-| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | fixed for constants, open for columns and patterns |
+| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | fixed |
 | [A `uuid` that was cast to text still had its partner's spelling checked](R2-N-postgres-a-cast-uuid-fails-a-join.md) | fixed |
 | [A join on a `char(n)` doubled rows](R2-N-postgres-a-char-join-doubled-rows.md) | fixed |
 | [A concurrent refresh of a materialized view refused a submission](R2-N-postgres-a-concurrent-refresh-refused-a-submission.md) | fixed |
 | [A view gave old rows with a function's new body](R2-N-postgres-a-replaced-function-met-old-rows.md) | fixed |
+| [A restart of the primary turned a refresh back](R2-N-postgres-a-restart-turned-a-refresh-back.md) | fixed |
 | [Sound comparisons of a `uuid`'s text were refused](R2-N-postgres-a-uuids-text-was-refused.md) | fixed |
+| [An item of an array of enums was ordered as text](R2-N-postgres-an-item-of-an-array-of-enums-was-ordered-as-text.md) | fixed |
 | [An upgrade paused runs that refresh a PostgreSQL table](R2-N-postgres-an-upgrade-paused-refreshes.md) | fixed |
 | [Delivery skipped a table's `INSERT` rules](R2-N-postgres-delivery-skipped-insert-rules.md) | fixed |
 | [A plain `numeric` with more places pauses a refresh](R2-N-postgres-more-places-pause-a-refresh.md) | open |
-| [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | open |
+| [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | fixed, but for bare digits among other texts |
 | [Row-level security without a policy gave an empty input](R2-N-postgres-row-security-hid-every-row.md) | fixed |
 | [PostgreSQL's enums, addresses and `citext` were compared as text](R2-N-postgres-types-compared-as-text.md) | fixed |
 | [A frame whose index repeats a column was refused](R2-N-python-a-repeated-index-was-refused.md) | fixed |
-| [A run over partitions is lost with all workers' disks](R2-N-runs-a-submission-is-lost-with-all-disks.md) | open |
+| [A refresh waited for a coordinator that could not read the input](R2-N-refresh-only-the-coordinator-was-asked.md) | fixed |
+| [A run over partitions is lost with all workers' disks](R2-N-runs-a-submission-is-lost-with-all-disks.md) | fixed |
+| [A submission's file is not written again after the loss of all disks](R2-N-runs-a-submission-is-not-put-back.md) | open |
+| [The copies of a submission with partitions dwindled](R2-N-runs-copies-of-a-submission-dwindled.md) | fixed |
+| [A gateway's maintenance page failed a run](R2-N-s3-a-maintenance-page-failed-a-run.md) | fixed, but for a page whose server heeds `Range` and ignores `If-Match` |
 | [N: One 404 for a listing dropped a partition](R2-N-s3-one-404-dropped-a-partition.md) | fixed |
-| [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed for new runs; open for those of earlier releases |
+| [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed, but for the case under Left |
+| [A cluster on older disks could not revoke a token](R2-N-security-a-copy-could-not-revoke-a-token.md) | fixed |
+| [The manual did not say that a drain lifts a restriction](R2-N-security-a-drain-lifted-a-restriction.md) | fixed in the manual |
 | [A linked log, or an empty table, escaped a later restriction](R2-N-security-a-linked-log.md) | fixed |
 | [A refresh delivered restricted rows for an outsider](R2-N-security-a-refresh-delivered-restricted-rows.md) | fixed |
+| [An unrelated restriction closed a run without files](R2-N-security-a-run-without-files-read-its-root.md) | fixed |
+| [A second move of the catalog ended the tokens since the first](R2-N-security-a-second-move-ended-tokens.md) | fixed |
 | [A token that was made during an outage could not be revoked](R2-N-security-a-token-from-an-outage.md) | fixed |
-| [A CSV file's first row can still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | open |
+| [A CSV file's first row could still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | fixed for words of the path; open for other words of the workflow |
+| [An admin's run from a rolling upgrade stops delivering](R2-N-security-an-admins-run-is-bound-after-an-upgrade.md) | open |
 | [An insider's delivery stopped for good](R2-N-security-an-insiders-delivery-stopped.md) | fixed |
-| [Archived partitions close an open table](R2-N-security-archived-partitions.md) | open |
+| [Archived partitions close an open table](R2-N-security-archived-partitions.md) | fixed for folders named `column=value` |
 | [`baton up --etcd` needed a name that another user could have](R2-N-security-etcds-temporary-name.md) | fixed |
 | [`forget` with a recovery token could fail half way](R2-N-security-forget-failed-half-way.md) | fixed |
 | [The audit log's `input` lines were not counted](R2-N-security-input-lines-were-not-counted.md) | fixed |
 | [A new fleet that lacked a worker gave no token to forget it with](R2-N-security-no-token-before-the-founding.md) | fixed |
 | [N: part of a Kafka password was quoted to the analyst](R2-N-security-part-of-a-kafka-password-was-quoted.md) | fixed |
+| [Resuming a halted run sent restricted rows to an outsider](R2-N-security-resuming-a-halted-run-waived-restrictions.md) | fixed |
 | [N: the audit log named neither a run that was read as an input, nor the table of a sheet](R2-N-security-the-audit-log-missed-tables.md) | fixed |
+| [Every user of a machine could read the key of encrypted submissions](R2-N-security-the-catalogs-key-was-readable.md) | fixed |
 | [`baton up` forgot `--insecure`](R2-N-security-up-forgot-insecure.md) | fixed |
 | [N: the simulator's operator counted a draining machine toward a majority](R2-N-sim-the-operator-counted-a-draining-machine.md) | fixed |
-| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | open |
+| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | fixed, and open for the durations under Left |
 | [N: a constant beside a decimal lost its last zeros](R2-N-sql-a-constant-lost-its-last-zeros.md) | fixed |
 | [N: a `TIMESTAMPTZ` default moved a column to UTC](R2-N-sql-a-default-moved-a-column-to-utc.md) | fixed |
 | [N: a `FLOAT` times a quotient of decimals had 32 bits](R2-N-sql-a-float-times-a-quotient.md) | fixed |
+| [N: `-(0.1)` missed a `FLOAT`](R2-N-sql-a-negated-constant-missed-a-float.md) | fixed |
 | [N: `-0.10` matched no `FLOAT`](R2-N-sql-a-negative-constant-missed-a-float.md) | fixed |
 | [N: a `next` lost its fraction to a `DECIMAL(38, 0)`](R2-N-sql-a-next-was-rounded-to-a-whole-decimal.md) | fixed |
 | [N: A quotient made a `DOUBLE` of a rounded key beside it](R2-N-sql-a-quotient-made-a-rounded-key-a-double.md) | fixed |
 | [N: a pro-rata amount was a cent short](R2-N-sql-a-quotient-was-cut.md) | fixed |
 | [N: `floor(days / 7) / 52` was truncated](R2-N-sql-a-rounded-integer-was-divided-as-one.md) | fixed |
 | [N: a time with a zone minus a date was an hour off](R2-N-sql-a-zoned-time-minus-a-date.md) | fixed |
+| [N: an unknown unit of a constant failed the run](R2-N-sql-an-unknown-unit-of-a-constant-failed-the-run.md) | fixed |
+| [N: `date_bin` read its origin in UTC](R2-N-sql-bins-began-in-utc.md) | fixed |
 | [N: `nullif` took the type of its second argument](R2-N-sql-nullif-took-the-type-of-its-second-argument.md) | fixed |
 | [N: `preview` refused a step with an interval or a column `_version`](R2-N-sql-preview-refused-sound-steps.md) | fixed |
+| [N: subtypes broke sound workflows](R2-N-sql-subtypes-broke-sound-workflows.md) | fixed |
+| [N: The tests counted a worker whose metrics did not arrive as zero](R2-N-tests-an-unanswered-scrape-counted-as-zero.md) | fixed in the harness |
+| [N: Expected failures that passed by chance](R2-N-tests-expected-failures-passed-by-chance.md) | fixed |
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
 | [N: A fork of a42355aa's fork mixed two meanings of its rules](R2-N-upgrade-a-fork-of-an-older-fork.md) | fixed |
-| [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | open |
-| [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed, and open for ab9d6347 |
+| [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | fixed for this release, and open for an older worker that keeps being restarted |
+| [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed |
 | [N: The drain of the last older worker failed](R2-N-upgrade-the-last-drain-failed.md) | fixed |
 | [N: a42355aa computed runs of this release with its own SQL](R2-N-upgrade-the-older-release-computed-newer-runs.md) | fixed for runs of edition 3 |
 | [An upgraded stream read fastparquet's missing time otherwise](R2-N-upgrades-a-missing-time-changed.md) | fixed |
@@ -815,7 +848,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [S6: through `baton up`, other users of the host read its owner's files (K19)](R2-S6-other-users-of-the-host-read-through-up.md) | fixed for `baton run` and `baton up`, but for what is left below |
 | [S7: a connection for delivery read every table (K16)](R2-S7-a-connection-for-delivery-read-every-table.md) | fixed |
 | [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed for upgraded workers |
-| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed, but for tokens of no cluster in an upgraded one: `test_an_upgraded_cluster_refuses_a_token_of_no_cluster` is a strict xfail |
+| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed, but for the cases under Left |
 | [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
 | [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed, and open for the cases under Left |
 | [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
@@ -850,4 +883,5 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2: Leads on caches and pins that were ruled out](R2-leads-pins.md) |  |
 | [Leads on SQL](R2-leads-sql.md) |  |
 | [Leads on runs that stand still](R2-leads-stalls.md) |  |
+| [R2: The search for tests that fail by chance](R2-leads-tests.md) | two leads are open |
 | [R2: Tests that were made looser, or had failed by chance](R2-loosened-tests.md) | reviewed |

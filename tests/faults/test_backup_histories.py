@@ -131,3 +131,17 @@ def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_
         assert refused.returncode == 1 and "--add lost" in refused.stderr
         new.command(*older, "--add", "sound" if is_deleted else "lost")
         assert new.command("status", "lost", check=False).returncode if is_deleted else counts(new, "lost") == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-backups-a-newer-backup-keeps-a-deleted-run.md")
+def test_the_newer_of_its_backups_names_a_run_that_was_deleted_after_the_older(earlier, tmp_path):
+    feed(data := tmp_path / "data", 1)
+    with fleet_of(earlier, tmp_path / "old") as old:
+        submit(old, data, COUNTER.replace("4", "1"), "gone", data)
+        old.wait_for_phase("gone", "finished")
+        old.command("backup", "--to", place := tmp_path / "place")
+        old.command("delete", "gone")
+        old.command("backup", "--to", place)
+    with fleet_of(BATON, tmp_path / "new") as new:
+        new.command("restore", "--from", place, "--backup", 1)
+        assert "gone" in new.command("restore", "--from", place, check=False).stderr

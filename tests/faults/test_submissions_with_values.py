@@ -1,10 +1,13 @@
 """A submission that may have values of rows outlasts as many machines as any other."""
 
+import shutil
+
 import pytest
 
-from harness import wait_for
+from harness import baton, wait_for
 from harness.command import find
 from harness.queries import write
+from harness.secured import SecuredCluster
 
 from .fleet import Fleet, kill, start
 
@@ -33,3 +36,19 @@ def test_a_run_is_computed_again_after_the_loss_of_all_workers_disks(tmp_path, f
         start(fleet.workers)
         fleet.wait_until_ready()
         assert fleet.command("table", run, "sinks/out", "--format", "csv").stdout.split()[-1] == "1,7"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-runs-a-submission-is-not-put-back.md")
+def test_also_under_a_later_authority(tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        workflow = write(cluster.data, {"t/year=2026/a.csv": "n\n7\n"}, "SELECT n FROM t", {"path": "t/"})
+        cluster.wait_for_phase(run := cluster.submit(*workflow), "finished")
+        for lost in [node["dir"] for node in cluster.nodes("worker")], [cluster.authority]:
+            baton("down", "--dir", cluster.folder)
+            for folder in lost:
+                shutil.rmtree(folder)
+            cluster.up()
+            assert (
+                "1,7"
+                in cluster.command("table", run, "sinks/out", "--format", "csv", "--timeout", 10, check=False).stdout
+            ), lost

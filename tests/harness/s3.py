@@ -24,6 +24,7 @@ PAGES = {
     "no_bucket": (404, b"<Error><Code>NoSuchBucket</Code></Error>"),
     "maintenance": (200, b"<html><body>Back soon</body></html>"),
     "unmatched_page": (412, b"<html><body>412 Precondition Failed</body></html>"),
+    "part_of_page": (206, b"Sorry"),
 }
 
 
@@ -121,6 +122,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
         elif fault and fault in PAGES:
             status, body = PAGES[fault]
             headers = [("Content-Length", len(body)), ("Last-Modified", self.date_time_string()), ("ETag", '"page"')]
+            headers += [("Content-Range", f"bytes 0-{len(body) - 1}/{len(body)}")] * (status == 206)
         else:
             kept = {k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() != "if-match"}
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.s3.port)) as server:

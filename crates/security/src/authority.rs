@@ -100,7 +100,7 @@ impl Authority {
         let folder = self.folder_of(first);
         let files = Files::in_folder(&folder);
         write(&files.authority, &read(&self.ca_file())?, PUBLIC)?;
-        write(&files.token_key, &self.key(TOKEN_KEY)?.public_key_pem(), PUBLIC)?;
+        write(&files.token_key, &self.key(TOKEN_KEY)?.public_key_pem(), SECRET)?;
         write(&files.key, &key.serialize_pem(), SECRET)?;
         write(&files.certificate, &certificate.pem(), PUBLIC)?;
         Ok(folder)
