@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness import wait_for
 from harness.feed import FedRun
 from harness.secured import SecuredCluster
 
@@ -100,6 +101,16 @@ def body(template, role, data):
     }.get(template)
 
 
+def within_an_epoch(cluster, method, path, *more):
+    """A run has no figures between two epochs, so `explain` then says to ask again."""
+
+    def ask():
+        answer = cluster.request(method, path, *more)
+        return (answer.status != 503 or "/explain" not in path) and answer
+
+    return wait_for("an epoch", ask)
+
+
 def test_every_route_with_every_role(cluster):
     owner = cluster.analyst("ann", "--groups", "siu")
     tokens = {"no token": None, "revoked": cluster.token("eve", "--admin", "--groups", "siu"), "owner": owner.token}
@@ -136,7 +147,7 @@ def test_every_route_with_every_role(cluster):
             for names in variants(method, template):
                 path = f"{template}?{query}".format(**usual | names)
                 for spelling in [method, "HEAD"] if method == "GET" else [method]:
-                    answer = cluster.request(spelling, path, tokens[role], sent)
+                    answer = within_an_epoch(cluster, spelling, path, tokens[role], sent)
                     tells = role not in GROUP and secret.id not in path and secret.id.encode() in answer.content
                     if answer.status != wanted or tells:
                         wrong.append((spelling, path, role, answer.status, answer.content[:200]))

@@ -11,3 +11,5 @@ is known that does so without such a library. Under a hard limit on memory [a la
 nodes that are down when it is run again, as its contract says.
 
 **Test.** `test_the_first_attempt_of_such_a_run_costs_two_workers_at_most` in `tests/faults/test_quarantine.py` is expected to fail.
+
+**Cost.** None, as there is no fix yet.

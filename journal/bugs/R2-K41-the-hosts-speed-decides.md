@@ -12,3 +12,5 @@ nor a function's library counts its steps.
 worker's threads for good.
 
 **Test.** `tests/test_several_errors.py` is expected to fail. The limits have no such test, as it would take two kinds of processor.
+
+**Cost.** None, as there is no fix yet.

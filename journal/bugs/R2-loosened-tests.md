@@ -57,4 +57,5 @@ All passed on three shared cores of a host with three times as many runnable thr
 | `test_a_run_waits_for_replicas_that_boot_late` | Gone. The test chooses the holders, and its twin stalls every disk on purpose. |
 | `rules_that_fill_a_worker`, `proof_of_a_guarded_function` | No race was found. Each whole test took under 12 s, and the minute is the promise, so it stays. [Prepared predicates](../prepared-predicates.md) removed what made the first slow. |
 | `test_c_a_kill_with_200_markers_in_flight_saves_each_version_once` | **Narrowed, and not gone.** Its files are in memory, but it must still kill within the 1.5 s in which a frozen worker is given up. It read all traces whole, at least twice. It now reads only what follows the freeze. Side by side, the median of eight fell from 0.40 to 0.24 s; the longest were 0.87 and 1.16 s. Trying again was rejected, as it would hide [a bug that this test found](N-inputs-a-frozen-worker-delays-a-batch.md). |
+| `test_every_route_with_every_role` | It failed once on a busy host, as `explain` met its run between two epochs. Why the epoch ended was not traced. That route is asked again after a 503, and must still give the same status. |
 | the scene `drains` | It passes on 6214a3b9, with seed 1 and a42355aa as the earlier release, and with its limits unchanged. A first play did not end, for a fault of the scene: it restored the upgraded cluster's backups with a42355aa, which cannot show this release's runs. This release restores them, and the earlier one's client still makes them. |
