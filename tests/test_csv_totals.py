@@ -28,8 +28,13 @@ def windowed(keys):
         (LABELLED, "SELECT paid / (SELECT stddev(paid) FROM t) FROM t WHERE id <> 'Total'"),
         (LABELLED, "SELECT paid / (SELECT max(paid * 0.5) FROM t) FROM t WHERE id <> 'Total'"),
         (LABELLED, "SELECT paid / (SELECT sum(coalesce(paid, 0)) FROM t) FROM t WHERE id <> 'Total'"),
+        (
+            LABELLED,
+            "SELECT paid / (SELECT sum(paid - coalesce(fee, 0)) FROM (SELECT paid, paid / 9 AS fee FROM t)) FROM t"
+            " WHERE id <> 'Total'",
+        ),
     ],
-    ids=range(8),
+    ids=range(9),
 )
 def test_a_total_that_is_left_out_only_on_one_way_is_refused(file, sql, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, file, sql))

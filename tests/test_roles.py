@@ -1,6 +1,7 @@
 """Every route that the router has, tried with every role on a restricted run. See docs/security.md."""
 
 import json
+from functools import partial
 
 import pytest
 
@@ -144,10 +145,11 @@ def test_every_route_with_every_role(cluster):
             refusal = 403 if role in TOKEN else 401
             wanted = refusal if role not in allowed else 400 if row(method, template).endswith(POINTLESS) else 200
             sent = body(template, role, secret.data) if method == "POST" else None
+            ask = partial(within_an_epoch, cluster) if wanted == 200 else cluster.request
             for names in variants(method, template):
                 path = f"{template}?{query}".format(**usual | names)
                 for spelling in [method, "HEAD"] if method == "GET" else [method]:
-                    answer = within_an_epoch(cluster, spelling, path, tokens[role], sent)
+                    answer = ask(spelling, path, tokens[role], sent)
                     tells = role not in GROUP and secret.id not in path and secret.id.encode() in answer.content
                     if answer.status != wanted or tells:
                         wrong.append((spelling, path, role, answer.status, answer.content[:200]))

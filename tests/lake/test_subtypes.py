@@ -190,6 +190,14 @@ def test_another_spelling_among_uuids_fails_only_where_it_is_compared(connected,
         assert UUID.upper() in failed["reason"]
 
 
+@pytest.mark.parametrize(("kind", "spelling"), [("macaddr", "0800.2b01.0203"), ("inet", "FE80::1")])
+def test_so_does_an_address_with_few_separators(kind, spelling, connected, database, legacy):
+    database.query(f"CREATE TABLE one_{kind} AS SELECT '{spelling}'::{kind} AS x, '{spelling}'::text AS typed")
+    query = "SELECT count(DISTINCT x) AS n FROM (SELECT x FROM t UNION ALL SELECT typed FROM t)"
+    run = connected.cluster.submit(*legacy(query, inputs={"t": table(f"one_{kind}")}))
+    assert spelling in connected.cluster.wait_for_phase(run, "failed")["reason"]
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-other-spellings-matched-nothing.md")
 def test_a_uuid_without_hyphens_is_not_counted_twice(connected, legacy):
     query = "SELECT count(DISTINCT ref) AS n FROM (SELECT ref FROM t UNION ALL SELECT replace(ref, '-', '') FROM t)"

@@ -140,7 +140,11 @@ impl Doubt {
         };
         // Among other texts, bare digits may well be a digest or a phone number.
         let separators = text.matches(['.', ':', '-']).count();
-        let is_clear = !self.is_mixed() || separators >= if self.suspicion == Suspicion::Macs { 5 } else { 3 };
+        let is_clear = !self.is_mixed()
+            || match self.suspicion {
+                Suspicion::Macs => separators >= 5 || text.split('.').map(str::len).eq([4; 3]),
+                _ => separators >= 3 || text.contains("::"),
+            };
         is_clear
             && self.is_misspelt(text)
             && (matches!(self.suspicion, Suspicion::Uuids | Suspicion::Macs) || is_address())

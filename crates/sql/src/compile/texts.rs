@@ -61,14 +61,19 @@ fn is_summed_whole(graph: &Graph, input: usize) -> bool {
     let mut amounts: Vec<BTreeSet<usize>> = Vec::new();
     for node in &graph.nodes {
         let is_amount = |below: NodeId, value: &Expr| {
-            let (mut columns, mut is_plain) = (BTreeSet::new(), true);
-            value.visit(&mut |part| columns.extend(part.as_column()));
-            value.visit(&mut |part| {
-                // As in a `coalesce`. A test of another column might leave the row out.
-                let tests_itself = columns.len() == 1 && matches!(part.kind, ExprKind::Not(_) | ExprKind::IsNull(_));
-                is_plain &= part.data_type.is_numeric() || tests_itself;
+            let (mut columns, mut tested, mut is_plain) = (Vec::new(), Vec::new(), true);
+            value.visit(&mut |part| match &part.kind {
+                ExprKind::IsNull(inner) => inner.visit(&mut |it| tested.extend(it.as_column())),
+                ExprKind::Not(_) => {}
+                _ => {
+                    columns.extend(part.as_column());
+                    is_plain &= part.data_type.is_numeric();
+                }
             });
-            is_plain && !columns.is_empty() && columns.is_subset(&amounts[below])
+            // A `coalesce` tests what it gives. A test of another column might leave the row out.
+            let count = |all: &[usize], at| all.iter().filter(|it| **it == at).count();
+            let is_given = |&at: &usize| amounts[below].contains(&at) && count(&columns, at) > count(&tested, at);
+            is_plain && !columns.is_empty() && columns.iter().all(is_given)
         };
         let adds_up = |below: NodeId, call: &AggregateCall| {
             // The greatest whole number may be the latest year, which a row of totals lacks.
