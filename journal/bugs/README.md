@@ -773,6 +773,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A plain `numeric` with more places pauses a refresh](R2-N-postgres-more-places-pause-a-refresh.md) | open |
 | [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | fixed, but for bare digits among other texts |
 | [Row-level security without a policy gave an empty input](R2-N-postgres-row-security-hid-every-row.md) | fixed |
+| [State of the type `char(n)` can keep its padding](R2-N-postgres-state-keeps-its-padding.md) | open |
 | [PostgreSQL's enums, addresses and `citext` were compared as text](R2-N-postgres-types-compared-as-text.md) | fixed |
 | [A frame whose index repeats a column was refused](R2-N-python-a-repeated-index-was-refused.md) | fixed |
 | [A refresh waited for a coordinator that could not read the input](R2-N-refresh-only-the-coordinator-was-asked.md) | fixed |

@@ -149,15 +149,35 @@ def test_state_and_rules_keep_subtypes(connected, legacy):
     assert rows(connected.cluster, *legacy(query, state=state, loop={"iterations": 3})) == [(True, 0.5, 7)] * 3
 
 
-def test_given_state_may_have_its_padding(connected, legacy, tmp_path):
+PADDED = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-state-keeps-its-padding.md")
+
+
+@pytest.mark.parametrize("reader", ["itself", pytest.param("another", marks=PADDED)])
+def test_given_state_may_have_its_padding(reader, connected, legacy, tmp_path):
     state = {"watch": {"start": "SELECT policy FROM t WHERE id = 4"}}
-    flow = legacy(
-        "SELECT count(*) AS n FROM t JOIN watch ON exported = watch.policy", state=state, loop={"iterations": 2}
-    )
+    query = "SELECT count(*) AS n FROM t JOIN watch ON exported = watch.policy"
+    flow = legacy(query, state=state, loop={"iterations": 2})
     assert rows_of(connected.cluster, run := connected.cluster.submit(*flow)) == [(0,), (0,)]
     (given := tmp_path / "watch.csv").write_text('policy\n"P1 "\n')
     fork = connected.cluster.command("fork", run, "--at", "1", "--state", f"watch={given}").stdout.strip()
+    if reader == "another":
+        inputs = {"t": table("legacy"), "watch": {"run": fork, "table": "state/watch"}}
+        fork = connected.cluster.submit(*legacy(query, inputs=inputs))
     assert rows_of(connected.cluster, fork)[-1] == (2,)
+
+
+@PADDED
+def test_so_may_a_list_in_state(connected, legacy):
+    start = "SELECT array_agg(policy ORDER BY id) AS codes FROM t"
+    state = {"w": {"start": start, "next": "SELECT ARRAY['P1 '] FROM w"}}
+    query = "SELECT count(*) AS n FROM t, w WHERE id = 1 AND exported = ANY(codes)"
+    assert rows(connected.cluster, *legacy(query, state=state, loop={"iterations": 2})) == [(1,), (1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-sql-a-column-forgets-how-it-was-computed.md")
+def test_a_rounded_integer_in_state_is_divided_as_a_fraction(connected, legacy):
+    state = {"w": {"start": "SELECT floor(id) AS n FROM t WHERE id = 1"}}
+    assert rows(connected.cluster, *legacy("SELECT n / 2 AS half FROM w", state=state)) == [(0.5,)]
 
 
 def test_a_digest_among_uuids_is_no_spelling_of_one(connected, legacy):
