@@ -19,7 +19,7 @@ on waits and on memory are in. [Another entry](why-the-promises-hold.md) says wh
 with an independent implementation. [journal/checking-drains-and-upgrades.md](checking-drains-and-upgrades.md) has the latest checks.
 
 A recorded check of ab9d6347 (16 scenes, 571 runs, 72,985 operations, 173 faults; secured clusters, five catalog members and rolling upgrades among them) showed no wrong or lost row.
-One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older.
+One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older. Six of its scenes were repeated on d57ddff6 (147 runs, 36 faults), without a breach.
 
 Of the 193 promises, 179 held, and 14 are broken.
 
