@@ -21,7 +21,7 @@ sinks:
 """
 
 
-@pytest.mark.parametrize("earlier", [None, "ab9d6347"], indirect=True)
+@pytest.mark.parametrize("earlier", [None, "ab9d6347", "150da0f5"], indirect=True)
 def test_either_releases_client_reads_a_run_that_delivers(tmp_path, earlier):
     def run_and_read(run):
         fleet.command("run", file, "--data", tmp_path, "--id", run, "--out", tmp_path / run)

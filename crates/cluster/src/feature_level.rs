@@ -18,8 +18,8 @@ use crate::{
 };
 
 /// Goes up when workers send, store or compute something that the release before does not understand.
-pub const FEATURE_LEVEL: u16 = 13;
-/// That of commit a42355aa. Commit ab9d6347 has 12.
+pub const FEATURE_LEVEL: u16 = 14;
+/// That of commit a42355aa. Commit ab9d6347 has 12, and 150da0f5 has 13.
 const OLDEST_LEVEL: u16 = 11;
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
@@ -43,11 +43,6 @@ impl Membership {
     /// The cluster's level, or the oldest until that is known.
     pub fn feature_level(&self) -> u16 {
         self.feature_level.load(Relaxed).max(OLDEST_LEVEL)
-    }
-
-    /// Whether the cluster has reached this release's level.
-    pub async fn is_upgraded(&self) -> Result<bool, Unavailable> {
-        Ok(self.newest_level().await? >= FEATURE_LEVEL)
     }
 
     /// The cluster's level. Until that is known to be this release's, this asks the catalog.

@@ -118,7 +118,7 @@ impl Worker {
     }
 
     async fn ping_all(&self, members: &[Member]) -> Vec<WorkerStatus> {
-        let (fleet, may_ask) = (&self.parts.fleet, self.parts.membership.is_upgraded().await.unwrap_or(false));
+        let (fleet, may_ask) = (&self.parts.fleet, self.parts.membership.newest_level().await.is_ok_and(|it| it >= 13));
         let ask = |member| async move {
             let reply = fleet.call(member, &Request::Ping).await;
             let has_disk = matches!(reply, Ok(Reply::Alive { has_stalled_disk: false, .. }));

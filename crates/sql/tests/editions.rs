@@ -11,6 +11,7 @@ const CHANGED: [&str; EDITION as usize] = [
     include_str!("../../../tests/editions/changed-since-0.txt"),
     include_str!("../../../tests/editions/changed-since-1.txt"),
     include_str!("../../../tests/editions/changed-since-2.txt"),
+    include_str!("../../../tests/editions/changed-since-3.txt"),
 ];
 
 /// Those of `tests/peers/table.py`.

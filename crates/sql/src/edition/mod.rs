@@ -20,9 +20,9 @@ use crate::{
     query::{with_stack_for, written_expression, written_query},
 };
 
-/// Goes up with each release in which a workflow that ran before gives other rows. Commit fc3fce1 has 0, a42355aa has 1, and
-/// ab9d6347 has 2.
-pub const EDITION: u32 = 3;
+/// Goes up with each release in which a workflow that ran before gives other rows. Commit fc3fce1 has 0, a42355aa has 1,
+/// ab9d6347 has 2, and 150da0f5 has 3.
+pub const EDITION: u32 = 4;
 
 /// An edition, as a test of what is older.
 #[derive(Clone, Copy, Debug)]

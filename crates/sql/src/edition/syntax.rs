@@ -40,6 +40,7 @@ const FUNCTIONS: [&str; EDITION as usize] = [
      to_local_time to_time to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos \
      to_timestamp_seconds try_cast_to_type var var_population var_sample",
     "",
+    "",
 ];
 
 /// A longer constant has more digits than a `DOUBLE` keeps.

@@ -181,6 +181,7 @@ fn since_kernel(name: &str, arguments: &[Expr]) -> u32 {
         },
         (Some("divide_interval"), [span, _]) => matches!(span.data_type, Duration(_)),
         _ if KERNELS.split(' ').any(|it| name.starts_with(it)) => true,
+        (Some("days" | "inner_rounding" | "inner_text" | "padded" | "with_days"), _) => return 3,
         _ => return EDITION,
     };
     if is_listed { 1 } else { 2 }
