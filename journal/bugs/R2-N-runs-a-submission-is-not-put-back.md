@@ -1,6 +1,6 @@
 # A submission's file is not written again after the loss of all disks
 
-**State:** open.
+**State:** fixed.
 
 **Found by:** the review of the fixes of the guards.
 
@@ -9,8 +9,13 @@
 
 **Cause.** `SubmissionStore::load` decrypts the catalog's copy, and nothing writes the file again. So the only copy needs the old `tokens.pub`.
 
-**Fix.** None has been tried. Back up before making a new authority.
+The other order lost the run too: nothing encrypted the catalog's copy for a new authority, so the files were then the only ones.
 
-**Test.** `tests/faults/test_submissions_with_values.py::test_also_under_a_later_authority` is expected to fail.
+**Fix.** When the first member in reach starts, it goes through the runs and makes each of the two forms again from the other
+(`cluster/src/submissions.rs`). Repair then copies the file to every machine.
 
-**Cost.** None yet.
+**Test.** `tests/faults/test_submissions_with_values.py::test_also_under_a_later_authority`, in both orders.
+
+**Cost.** That worker reads each record and small submission once, in the background, and logs when it is done. A run is still lost if the second loss comes before that.
+
+**Not taken.** To write the file when the submission is loaded. A finished run that nobody reads would not get it.

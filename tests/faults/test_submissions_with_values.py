@@ -11,6 +11,8 @@ from harness.secured import SecuredCluster
 
 from .fleet import Fleet, kill, start
 
+CHECKED = "the copies of the submissions have been checked"
+
 
 def test_every_machine_gets_a_submission_with_partitions(tmp_path):
     workflow = write(tmp_path, {"t/name=Ann/a.csv": "n\n1\n"}, "SELECT name FROM t", {"path": "t/"})
@@ -38,17 +40,18 @@ def test_a_run_is_computed_again_after_the_loss_of_all_workers_disks(tmp_path, f
         assert fleet.command("table", run, "sinks/out", "--format", "csv").stdout.split()[-1] == "1,7"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-runs-a-submission-is-not-put-back.md")
-def test_also_under_a_later_authority(tmp_path):
+@pytest.mark.parametrize("losses", [("disks", "authority"), ("authority", "disks")], ids="-".join)
+def test_also_under_a_later_authority(losses, tmp_path):
+    """Nobody reads the run between the two losses."""
     with SecuredCluster(tmp_path, 2) as cluster:
         workflow = write(cluster.data, {"t/year=2026/a.csv": "n\n7\n"}, "SELECT n FROM t", {"path": "t/"})
         cluster.wait_for_phase(run := cluster.submit(*workflow), "finished")
-        for lost in [node["dir"] for node in cluster.nodes("worker")], [cluster.authority]:
+        for lost in losses:
+            folders = [node["dir"] for node in cluster.nodes("worker")] if lost == "disks" else [cluster.authority]
             baton("down", "--dir", cluster.folder)
-            for folder in lost:
+            for folder in folders:
                 shutil.rmtree(folder)
             cluster.up()
-            assert (
-                "1,7"
-                in cluster.command("table", run, "sinks/out", "--format", "csv", "--timeout", 10, check=False).stdout
-            ), lost
+            if lost == losses[0]:
+                wait_for("the repair", lambda: CHECKED in cluster.logs())
+        assert "1,7" in cluster.command("table", run, "sinks/out", "--format", "csv", "--timeout", 10).stdout

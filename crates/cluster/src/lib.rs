@@ -100,5 +100,6 @@ impl Cluster {
         host.spawn(rescue::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(repair::run(self.clone()));
+        host.spawn(submissions::repair_at_start(self.clone()));
     }
 }
