@@ -133,15 +133,33 @@ def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_
         assert new.command("status", "lost", check=False).returncode if is_deleted else counts(new, "lost") == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-backups-a-newer-backup-keeps-a-deleted-run.md")
-def test_the_newer_of_its_backups_names_a_run_that_was_deleted_after_the_older(earlier, tmp_path):
+@pytest.mark.parametrize("then", ["deleted", "kept", "reused"])
+def test_the_newer_of_its_backups_names_a_run_that_was_deleted_after_the_older(then, earlier, tmp_path):
+    def finish(fleet, run):
+        submit(fleet, data, COUNTER.replace("4", "1"), run, data)
+        fleet.wait_for_phase(run, "finished")
+
     feed(data := tmp_path / "data", 1)
     with fleet_of(earlier, tmp_path / "old") as old:
-        submit(old, data, COUNTER.replace("4", "1"), "gone", data)
-        old.wait_for_phase("gone", "finished")
+        finish(old, "gone")
         old.command("backup", "--to", place := tmp_path / "place")
         old.command("delete", "gone")
+        finish(old, "gone" if then == "reused" else "later")
+        old.command("backup", "--to", place)
+        finish(old, "last")
         old.command("backup", "--to", place)
     with fleet_of(BATON, tmp_path / "new") as new:
-        new.command("restore", "--from", place, "--backup", 1)
-        assert "gone" in new.command("restore", "--from", place, check=False).stderr
+        restore = "restore", "--from", place
+        new.command(*restore, "--backup", 1)
+        for _ in range(2):
+            refused = new.command(*restore, "--backup", 2, check=False)
+            assert refused.returncode == 1 and "gone: " in refused.stderr and "delete it here too" in refused.stderr
+        assert counts(new, "gone") == [0]
+        if then == "deleted":
+            new.command("delete", "gone")
+            finish(new, "gone")
+            assert answer(new, *restore)["runs"] == 2
+        elif then == "kept":
+            assert answer(new, *restore, "--backup", 2, "--add", "gone")["runs"] == 1
+            assert "--add gone" in new.command(*restore, check=False).stderr
+            assert answer(new, *restore, "--add", "gone")["runs"] == 2

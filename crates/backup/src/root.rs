@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use baton_mirror::Position;
-use baton_protocol::{Digest, backup::ClusterFacts};
+use baton_protocol::{
+    Digest,
+    backup::{ClusterFacts, RunBackup},
+};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::{
     Place,
     place::{Damaged, backup_path, is_damage},
+    uids,
 };
 
 /// Goes up when the release before would misread a backup.
@@ -34,9 +39,16 @@ impl Contents {
         self.uids.is_none() && !self.runs.contains_key(id) && !self.left_out.contains_key(id)
     }
 
-    /// Whether the cluster is known to have been without this run.
-    pub fn rules_out(&self, id: &str, uid: &str) -> bool {
-        self.uids.as_ref().is_some_and(|uids| uids.get(id).is_none_or(|had| had != uid))
+    /// Whether the cluster is known to have been without this run. Format 1 has a uid only in its run's blob.
+    pub async fn rules_out(&self, place: &Place, id: &str, uid: &str) -> Result<bool> {
+        match (&self.uids, self.runs.get(id)) {
+            (Some(uids), _) => Ok(uids.get(id).is_none_or(|had| had != uid)),
+            (None, None) => Ok(false),
+            (None, Some(&blob)) => match place.read_json::<RunBackup<Value>>(blob).await {
+                Err(error) if is_damage(&error) => Ok(false),
+                run => Ok(uids::of_record(&run?.record)? != uid),
+            },
+        }
     }
 }
 

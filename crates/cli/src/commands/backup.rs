@@ -32,8 +32,8 @@ pub struct RestoreArgs {
     /// The number that `baton backup` printed [default: the newest]
     #[arg(long, value_name = "N")]
     backup: Option<u64>,
-    /// The runs that a newer backup, made by an earlier release, has left out. Any others that it lacks count as deleted
-    #[arg(long, value_name = "RUN", num_args = 1.., requires = "backup")]
+    /// The runs of an older backup that a newer one, made by an earlier release, has left out. Any others that it lacks count as deleted
+    #[arg(long, value_name = "RUN", num_args = 1..)]
     add: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
