@@ -1,5 +1,6 @@
 """Rights go by where a run's rows really come from, whatever its workflow calls them."""
 
+import itertools
 import json
 import shutil
 
@@ -164,6 +165,56 @@ def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(gr
         assert (wait_for_version_2_or_a_stop(cluster, run)["version"] == 2) == (group == "siu")
 
 
+@pytest.mark.parametrize(("groups", "version"), [("siu,motor,audit", 2), ("motor", 1)])
+def test_an_earlier_run_stops_if_its_restriction_loses_a_group_after_the_upgrade(
+    groups, version, earlier, tmp_path, monkeypatch
+):
+    (restricted := tmp_path / "data/open/siu").mkdir(parents=True)
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    first = f"{restricted}=siu,motor"
+    with Postgres() as database, delivering(database, tmp_path, "--restrict-data", first) as cluster:
+        insider, _ = people(cluster, tmp_path)
+        insider.batch(1, {"name": ["Joe"]}, "open/siu")
+        run = insider.submit(reading("siu/{iteration}/", **table("hers")))
+        cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == 1)
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.up()
+        baton("down", "--dir", cluster.folder)
+        cluster.options[cluster.options.index(first)] = f"{restricted}={groups}"
+        cluster.up()
+        insider.batch(2, {"name": ["Eve"]}, "open/siu")
+        wait_for_version_2_or_a_stop(cluster, run)
+        assert database.query("SELECT max(_version) FROM hers") == [(version,)]
+
+
+def test_the_backlog_of_a_cancelled_run_waits_if_it_is_restricted_and_its_owner_is_revoked(tmp_path):
+    (restricted := tmp_path / "data/siu").mkdir(parents=True)
+    options, nowhere = ("--restrict-data", f"{restricted}=siu"), "postgres://nobody@127.0.0.1:1/db"
+    with Postgres() as database, SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=nowhere) as cluster:
+
+        def with_a_backlog(owner, stream, name):
+            runs = SmallRuns(cluster.analyst(owner, "--groups", "siu"), tmp_path)
+            run = runs.submit(reading(stream + "/{iteration}/", **table(name)) | {"loop": {"iterations": 3}})
+            cluster.wait_for_version(run, 2)
+            return run
+
+        for stream, number in itertools.product(["siu", "open"], [1, 2]):
+            SmallRuns(cluster, tmp_path).batch(number, {"name": ["Joe"]}, stream)
+        closed = with_a_backlog("ann", "siu", "closed")
+        others = [with_a_backlog("ann", "open", "unrestricted"), with_a_backlog("bob", "siu", "unrevoked")]
+        cluster.command("revoke", "ann")
+        others.append(with_a_backlog("ann", "siu", "with_a_new_token"))
+        for run in closed, *others:
+            cluster.command("cancel", run)
+        baton("down", "--dir", cluster.folder)
+        cluster.processes.env |= database.for_secured("claims")
+        cluster.up()
+        assert [wait_for_version_2_or_a_stop(cluster, run)["version"] for run in (closed, *others)] == [0, 2, 2, 2]
+        cluster.command("resume", closed)
+        wait_for("its delivery", lambda: cluster.status(closed)["deliveries"][0]["version"] == 2)
+
+
 def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):
     nowhere = "postgres://nobody@127.0.0.1:1/db"
     with Postgres() as database, SecuredCluster(tmp_path, 2, BATON_POSTGRES_CLAIMS=nowhere) as cluster:
@@ -289,7 +340,6 @@ def test_a_run_is_restricted_with_the_place_of_its_tables_log(linked, rows, tmp_
         assert REFUSED in outsider.refusal("status", run)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-an-admins-run-is-bound-after-an-upgrade.md")
 def test_no_restriction_binds_what_an_admin_submits_during_an_upgrade(earlier, tmp_path, monkeypatch):
     monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
     with Postgres() as database, delivering(database, tmp_path) as cluster:

@@ -10,10 +10,13 @@ use baton_protocol::{access::Restrictions, record::RunRecord};
 
 use crate::{
     membership::Membership,
-    mirrors::layout::{RESTRICTIONS, RESTRICTIONS_CHANGED, WAIVED},
+    mirrors::layout::{FIRST_RESTRICTIONS, RESTRICTIONS, RESTRICTIONS_CHANGED, WAIVED},
     registry::{Registry, parse},
     restoration::to_json,
 };
+
+/// Only the restrictions at the time of an upgrade matter in [`FIRST_RESTRICTIONS`], and those come first.
+const MOST_FIRST_BYTES: usize = 256 << 10;
 
 /// Each worker's, as of a revision of [`RESTRICTIONS_CHANGED`].
 #[derive(Clone, Default)]
@@ -23,6 +26,28 @@ pub(crate) struct Declared {
 }
 
 impl Registry {
+    /// Each restriction with the earliest groups that it is known to have had. A run from below feature level 13 has only the names of
+    /// those that its submitter met.
+    pub async fn first_restrictions(&self) -> Result<Restrictions, Unavailable> {
+        Ok(self.get_json(FIRST_RESTRICTIONS).await?.unzip().0.unwrap_or_default())
+    }
+
+    async fn note_first_restrictions(&self, oldest_first: [&Restrictions; 2]) -> Result<(), Unavailable> {
+        while oldest_first.iter().any(|it| **it != Restrictions::default()) {
+            let (first, revision) = self.get_json::<Restrictions>(FIRST_RESTRICTIONS).await?.unzip();
+            let mut first = first.unwrap_or_default();
+            let has_grown = oldest_first.map(|it| first.add_new_names(it.clone())).contains(&true);
+            let value = to_json(&first);
+            if !has_grown
+                || value.len() > MOST_FIRST_BYTES
+                || self.catalog.swap(FIRST_RESTRICTIONS, revision, value).await?.is_some()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// The restrictions despite which this run delivers.
     pub async fn waived(&self, record: &RunRecord) -> Result<Restrictions, Unavailable> {
         Ok(self.get_json(&waived_key(record)).await?.unzip().0.unwrap_or_default())
@@ -43,7 +68,9 @@ impl Membership {
     /// Returns once these have replaced whatever this worker has declared before.
     pub async fn declare_restrictions(&self, own: &Restrictions) -> Result<(), Unavailable> {
         let (catalog, key) = (&self.registry.catalog, format!("{RESTRICTIONS}{}", self.registry.fleet.me.name));
-        if self.registry.get_json::<Restrictions>(&key).await?.unzip().0.unwrap_or_default() != *own {
+        let before = self.registry.get_json::<Restrictions>(&key).await?.unzip().0.unwrap_or_default();
+        self.registry.note_first_restrictions([&before, own]).await?;
+        if before != *own {
             let revision = catalog.new_revision();
             let changed = Write::put(RESTRICTIONS_CHANGED, revision.to_string(), revision);
             catalog.transact(&[], &[Write::put(key, to_json(own), catalog.new_revision()), changed]).await?;

@@ -47,8 +47,8 @@ const LASTING: Duration = Duration::from_secs(2);
 const ECHO_GAP: Duration = Duration::from_secs(2);
 /// For a client's question, with its wait for the session. The client itself waits for longer.
 const QUESTION_TIME: Duration = Duration::from_secs(20);
-const RESTRICTED: &str = "the run reads data that is restricted to groups that its submitter was not in. It delivers after `baton \
-                          resume` by an admin, or by its owner with a token that may read it";
+const RESTRICTED: &str = "the run reads data that is restricted to groups that its submitter was not in, or may have left. It \
+                          delivers after `baton resume` by an admin, or by its owner with a token that may read it";
 
 pub struct SinkWriter {
     pub worker: Worker,

@@ -1,19 +1,17 @@
 //! Revoked tokens and restricted data. The cluster keeps both, as safely as a run's record.
 
 use baton_protocol::{
-    access::{Clearance, Restrictions, Revocations},
+    access::{Clearance, Restrictions, Revocations, revocation_moment},
     record::RunRecord,
-    view::{Control, Refusal},
+    view::{Control, Phase, Refusal},
 };
+use baton_submission::Groups;
 
 use crate::{
     Worker,
     runs::{Terms, check_owner},
     unavailable,
 };
-
-/// Before it, a submission without groups may be anyone's.
-const FIRST_EDITION_WITH_GROUPS: u32 = 3;
 
 impl Worker {
     /// The revocations that this worker has heard of.
@@ -81,17 +79,22 @@ impl Worker {
 
     async fn has_right_to_deliver(&self, record: &RunRecord) -> Result<bool, Refusal> {
         let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        if submission.groups.is_none() && submission.definition.edition >= FIRST_EDITION_WITH_GROUPS {
+        if matches!(submission.groups, Groups::Known(None)) {
             return Ok(true);
         }
         let mut all = Restrictions::clone(&self.clearance.restrictions);
         for (_, theirs) in self.restrictions_of_others(&self.clearance.restrictions).await? {
             all.add(&theirs);
         }
-        if submission.groups.is_none() {
-            all.remove_met_at_submission(&record.facts.sources);
-        }
-        let groups = submission.groups.as_deref().unwrap_or_default();
+        let groups = match &submission.groups {
+            _ if self.has_lost_its_groups(record).await? => &[],
+            Groups::Known(groups) => groups.as_deref().unwrap_or_default(),
+            Groups::Unknown => {
+                let first = self.parts.registry.first_restrictions().await.map_err(unavailable)?;
+                all.remove_met_at_submission(&record.facts.sources, &first);
+                &[]
+            }
+        };
         let are_met = |restrictions: Restrictions| {
             let clearance = Clearance { restrictions: restrictions.into(), groups: Some(groups.into()) };
             clearance.meets_all(&record.facts.sources, &record.real_places)
@@ -103,6 +106,24 @@ impl Worker {
         all.data.retain(|it| !waived.data.contains(it));
         all.connections.retain(|it| !waived.connections.contains(it));
         Ok(are_met(all))
+    }
+
+    /// Whether it is cancelled, and the token that submitted it is revoked. That is how someone is taken out of a group.
+    async fn has_lost_its_groups(&self, record: &RunRecord) -> Result<bool, Refusal> {
+        if record.phase != Phase::Cancelled {
+            return Ok(false);
+        }
+        self.refresh_revocations().await?;
+        let revoked = self.known_revocations().await.remove(&*record.facts.owner);
+        Ok(revoked.is_some_and(|number| revocation_moment(number) >= record.facts.submitted_at_ms))
+    }
+
+    /// The part of such a `cancel` that takes back what a `resume` has waived.
+    pub(crate) async fn end_waivers(&self, record: &RunRecord) -> Result<(), Refusal> {
+        if !record.facts.destinations.is_empty() && self.has_lost_its_groups(record).await? {
+            self.parts.registry.waive(record, &Restrictions::default()).await.map_err(unavailable)?;
+        }
+        Ok(())
     }
 
     /// The part of a `resume` that lets a run deliver despite the restrictions that stop it, which the client meets. Tells whether any did.

@@ -120,6 +120,9 @@ impl Worker {
             self.parts.coordinator.readings.archive(id);
         }
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
+        if control == Control::Cancel {
+            self.end_waivers(&record).await?;
+        }
         Ok(run_errors::status_with_data(&self.parts.store, &record).await)
     }
 

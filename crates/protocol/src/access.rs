@@ -139,7 +139,7 @@ impl Clearance {
         let Restrictions { data, connections } = &*self.restrictions;
         let is_known_and_met = |name: &String| {
             let mut known = data.iter().chain(connections);
-            known.find(|it| Path::new(&it.name) == Path::new(name)).is_some_and(|it| self.meets(it))
+            known.find(|it| it.has_name(name)).is_some_and(|it| self.meets(it))
         };
         (self.groups.is_none() || sources.restricted_by.iter().all(is_known_and_met))
             && self.meets_all(sources, real_places)
@@ -246,11 +246,24 @@ impl Restrictions {
         found
     }
 
-    /// Removes those that the submitter of a run with these sources is known to have met.
-    pub fn remove_met_at_submission(&mut self, sources: &Sources) {
-        for list in [&mut self.data, &mut self.connections] {
-            list.retain(|it| !sources.restricted_by.iter().any(|name| Path::new(name) == Path::new(&it.name)));
+    /// Removes those that the submitter of a run with these sources has met, and that still admit all the groups that they `first` had.
+    pub fn remove_met_at_submission(&mut self, sources: &Sources, first: &Self) {
+        for (list, first) in [(&mut self.data, &first.data), (&mut self.connections, &first.connections)] {
+            list.retain(|now| {
+                let mut earlier = first.iter().filter(|it| it.has_name(&now.name)).peekable();
+                let has_lost_a_group =
+                    earlier.peek().is_some() && earlier.all(|it| it.groups.iter().any(|it| !now.groups.contains(it)));
+                has_lost_a_group || !sources.restricted_by.iter().any(|name| now.has_name(name))
+            });
         }
+    }
+
+    /// Adds those whose names it lacks, and tells whether there were any.
+    pub fn add_new_names(&mut self, mut other: Self) -> bool {
+        for (own, others) in [(&self.data, &mut other.data), (&self.connections, &mut other.connections)] {
+            others.retain(|new| !own.iter().any(|it| it.has_name(&new.name)));
+        }
+        self.add(&other)
     }
 
     /// Adds those that it lacks, and tells whether there were any.
@@ -266,6 +279,10 @@ impl Restrictions {
 }
 
 impl Restriction {
+    fn has_name(&self, name: &str) -> bool {
+        Path::new(&self.name) == Path::new(name)
+    }
+
     fn applies_to(&self, sources: &Sources) -> bool {
         sources.paths.iter().any(|path| self.overlaps(&Path::new(&sources.root).join(path)))
     }

@@ -47,7 +47,7 @@ pub use crate::{
     edition::applies_frozen_rules_that_differ,
     kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
-    sources::Captor,
+    sources::{Captor, Groups},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
     tuning::Tuning,
 };

@@ -12,6 +12,7 @@ use baton_protocol::{
 };
 use baton_sql::InputPath;
 use baton_types::Service;
+use serde::{Deserialize, Serialize};
 
 /// Reads the inputs that are not files, for one client.
 #[async_trait]
@@ -27,6 +28,25 @@ pub trait Captor: Send {
 
     /// All rows of an input that [is captured](InputSpec::is_captured). If they come from other `sources`, it adds those.
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal>;
+}
+
+/// What a submission has of its client's groups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Groups {
+    /// As in [`Clearance::groups`].
+    Known(Option<Vec<String>>),
+    /// A worker below feature level 13 has accepted it, and stored no such field.
+    #[default]
+    #[serde(skip)]
+    Unknown,
+}
+
+impl Groups {
+    /// Whether it is [`Self::Unknown`].
+    pub fn are_unknown(&self) -> bool {
+        matches!(self, Self::Unknown)
+    }
 }
 
 /// The sources of a submission so far, all of which its client may read.

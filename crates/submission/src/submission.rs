@@ -29,7 +29,7 @@ use crate::{
     filters,
     pinning::{self, Pinning},
     reach::Reach,
-    sources::Cleared,
+    sources::{Cleared, Groups},
 };
 
 /// Checks a workflow against the inputs under the data root, as a submission would. `look_at` surveys one.
@@ -122,9 +122,9 @@ pub struct Submission {
     /// The version for which some of its inputs were fixed anew, unless it is the run's first submission.
     #[serde(default)]
     pub refreshed_for: Option<Version>,
-    /// The groups of the client that made it, if restrictions bind that. The run delivers only what they may read.
-    #[serde(default)]
-    pub groups: Option<Vec<String>>,
+    /// The groups of the client that made it. The run delivers only what they may read.
+    #[serde(default, skip_serializing_if = "Groups::are_unknown")]
+    pub groups: Groups,
     /// Makes the digest of each submission its own.
     pub(crate) nonce: u64,
 }
@@ -340,7 +340,7 @@ impl Submission {
             captor.announce(&input.spec, parent.and_then(|parent| parent.inputs.get(at)));
         }
         let edition = captor.edition().await?;
-        let groups = captor.clearance().groups.as_deref().map(Vec::from);
+        let groups = Groups::Known(captor.clearance().groups.as_deref().map(Vec::from));
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
         // A fork is a new run, so what it reads anew gets the types that it has today.

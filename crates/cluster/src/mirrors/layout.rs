@@ -20,6 +20,8 @@ pub(crate) const REVOKED: &str = "revoked";
 pub(crate) const RESTRICTIONS: &str = "revoked/restrictions/";
 /// It is written with each of those.
 pub(crate) const RESTRICTIONS_CHANGED: &str = "revoked/restrictions-changed";
+/// Each restriction as it was first declared.
+pub(crate) const FIRST_RESTRICTIONS: &str = "revoked/restrictions-first";
 /// By a run's submission, the restrictions that do not stop its delivery.
 pub(crate) const WAIVED: &str = "revoked/waived/";
 /// See [`Lineage`](super::lineage::Lineage).
