@@ -304,6 +304,27 @@ def test_a_table_is_restricted_with_the_place_that_a_link_in_it_leads_to(format,
             assert REFUSED in outsider.refusal("status", run) and REFUSED in refusal(outsider, workflow)
 
 
+def test_a_lifted_restriction_opens_no_run_that_met_it_through_another(tmp_path):
+    with SecuredCluster(tmp_path, 2) as cluster:
+        insider, _ = people(cluster, tmp_path)
+        for folder in "siu", "plain":
+            insider.put(f"open/{folder}/a.parquet", ROWS)
+        sinks = [{"run": insider.finish(reading(it)), "table": "sinks/out"} for it in ("siu/", "plain/")]
+        baton("down", "--dir", cluster.folder)
+        cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
+        cluster.up()
+        insider, _ = people(cluster, tmp_path)
+        secret, plain = [insider.finish(reading(sink)) for sink in sinks]
+        fork = insider.fork(secret, 1)
+        baton("down", "--dir", cluster.folder)
+        (other := cluster.data / "other").mkdir()
+        cluster.options[-1] = f"{other}=siu"
+        cluster.up()
+        _, outsider = people(cluster, tmp_path)
+        assert "Eve" in outsider.column(plain, "informant")
+        assert REFUSED in outsider.refusal("status", secret) and REFUSED in outsider.refusal("status", fork)
+
+
 TOO_MANY = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-archived-partitions.md")
 
 

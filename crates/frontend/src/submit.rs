@@ -110,6 +110,7 @@ impl Worker {
         let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
         record.note_command(quote.command);
         self.check_access(&record)?;
+        self.clearance.note_restrictions(&mut record.facts.sources, &record.real_places)?;
         Ok(record)
     }
 

@@ -134,6 +134,17 @@ impl Clearance {
         Ok(())
     }
 
+    /// Notes the restrictions that a new run falls under through links, catalogs and other runs. [`ANYWHERE`] adds none, as a
+    /// delivered table is itself open once they are lifted.
+    pub fn note_restrictions(&self, sources: &mut Sources, real_places: &RealPlaces) -> Result<(), Refusal> {
+        let Restrictions { data, connections } = &*self.restrictions;
+        let places = || real_places.iter().chain(sources.inherited.iter()).filter(|it| *it != Path::new(ANYWHERE));
+        let data = data.iter().filter(|it| places().any(|place| it.overlaps(place)));
+        let connections = connections.iter().filter(|it| sources.connections.contains(&it.name));
+        let names = Vec::from_iter(data.chain(connections).map(|it| it.name.clone()));
+        sources.restrict_by(&names)
+    }
+
     /// Whether the client may read a run with these sources.
     pub fn may_read(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
         let Restrictions { data, connections } = &*self.restrictions;
@@ -218,7 +229,11 @@ impl Sources {
         self.inherited.add(other.paths.iter().map(|path| Path::new(&other.root).join(path)));
         self.inherited.add(real_places.iter().chain(other.inherited.iter()));
         self.connections.extend(other.connections.iter().cloned());
-        self.restricted_by.extend(other.restricted_by.iter().cloned());
+        self.restrict_by(&other.restricted_by)
+    }
+
+    fn restrict_by(&mut self, names: &[String]) -> Result<(), Refusal> {
+        self.restricted_by.extend_from_slice(names);
         self.restricted_by.sort();
         self.restricted_by.dedup();
         self.check_size()

@@ -140,6 +140,7 @@ impl Worker {
         let mut record = self.draft(entry, &request, quote, (&submission, summary, sources)).await?;
         // Its state is made from all that its parent has read.
         record.real_places.add(real_places.iter());
+        self.clearance.note_restrictions(&mut record.facts.sources, &record.real_places)?;
         let (given_state, stops_after) = match &descent.kinship {
             Kinship::Fork { given_state, .. } => (given_state.clone(), None),
             Kinship::Scratch { stops_after, .. } => (Vec::new(), Some(*stops_after)),
