@@ -78,6 +78,26 @@ def test_a_restored_run_with_retain_is_compared_and_goes_on(differs, site, datab
         assert table(database) == list(range(last))
 
 
+def test_also_if_it_has_come_through_clusters_that_never_delivered(site, database, tmp_path):
+    def step(cluster):
+        feed(tmp_path, version := len(list(tmp_path.glob("days/*"))) + 1)
+        reach(cluster, version)
+        return cluster.status("live")
+
+    with site("a") as a:
+        begin(a, tmp_path, "retain: {versions: 4}")
+        wait_for("versions to go", lambda: step(a)["oldest_version"] > 1)
+        a.command("backup", "--to", tmp_path / "of-a/place")
+    for before, name in "ab", "bc":
+        with site(name) as cluster:
+            cluster.command("restore", "--from", tmp_path / f"of-{before}/place")
+            cluster.command("backup", "--to", tmp_path / f"of-{name}/place")
+    with site("d") as d:
+        take_over(d, tmp_path / "of-c")
+        last = step(d)["saved_version"]
+        assert table(database) == list(range(last))
+
+
 def test_what_another_cluster_has_delivered_does_not_let_a_run_be_deleted(site, tmp_path):
     with site("a") as a:
         begin(a, tmp_path)

@@ -14,5 +14,5 @@
 
 **Cost.** One key for each such run, in a copy.
 
-**Left.** A backup names only its own cluster. What an earlier one has delivered is compared from version 1, and a receipt of a42355aa over more
+**Left.** A backup [of an earlier release](R2-N-delivery-a-twice-restored-run-stopped.md) names only its own cluster. What an earlier one has delivered is compared from version 1, and a receipt of a42355aa over more
 than 24 empty versions may need the step that the status gives.

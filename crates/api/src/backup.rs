@@ -12,9 +12,8 @@ use axum::{
 use baton_frontend::{Part, Worker};
 use baton_protocol::{
     Digest,
-    backup::{BackupName, BackupPage, ClusterFacts, RunBackup},
+    backup::{BackedUpRecord, BackupName, BackupPage, ClusterFacts, RunBackup},
     checkpoint::{FileName, RunKey},
-    record::RunRecord,
     view::Refusal,
 };
 use bytes::Bytes;
@@ -143,7 +142,7 @@ async fn begin_restore(
 
 async fn restore_run(
     Extension(worker): Extension<Worker>,
-    body: Result<Json<RunRecord>, JsonRejection>,
+    body: Result<Json<BackedUpRecord>, JsonRejection>,
 ) -> Answer<Json<bool>> {
     Ok(Json(worker.restore_run(body?.0).await?))
 }

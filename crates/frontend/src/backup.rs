@@ -4,14 +4,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_coordinator::{given_files, inherited_refreshes, refreshes_from};
 use baton_protocol::{
-    backup::{BackupPage, ClusterFacts, RunBackup},
+    backup::{BackedUpRecord, BackupPage, ClusterFacts, RunBackup},
     checkpoint::{FileName, RunKey},
     record::RunRecord,
     view::{Phase, Refusal},
 };
 use baton_store::Missing;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use crate::{Worker, pages::PAGE_BYTES, unavailable};
@@ -110,14 +110,21 @@ impl Worker {
 
     async fn with_files(&self, records: Vec<RunRecord>) -> Result<Vec<Result<RunBackup, String>>, Refusal> {
         self.parts.fleet.refresh().await.map_err(unavailable)?;
-        let lists = Vec::from_iter(records.into_iter().map(|record| self.list_files(record)));
-        self.while_it_fits(stream::iter(lists).buffered(LISTED_AT_ONCE).collect()).await
+        let has_original = self.restoration().await?.is_some();
+        let list = |record: RunRecord| async move {
+            let earlier = if has_original { self.earlier_clusters(&record.run.id).await? } else { Vec::new() };
+            let (run, files) = (record.run.clone(), self.list_files(&record).await);
+            let record = BackedUpRecord { record, earlier_clusters: earlier.into_iter().rev().collect() };
+            Ok(files.map(|files| RunBackup { run, record, files }))
+        };
+        let lists = Vec::from_iter(records.into_iter().map(list));
+        self.while_it_fits(stream::iter(lists).buffered(LISTED_AT_ONCE).try_collect()).await?
     }
 
     /// By the names in the record and in its files, so that a backup which lacks one is known to.
-    async fn list_files(&self, record: RunRecord) -> Result<RunBackup, String> {
+    async fn list_files(&self, record: &RunRecord) -> Result<BTreeSet<FileName>, String> {
         let (store, coordinator, base) = (&self.parts.store, &self.parts.coordinator, record.base_version());
-        let submission = coordinator.submission_at(&record, base).await?;
+        let submission = coordinator.submission_at(record, base).await?;
         let mut files = BTreeSet::from([record.submission_file()]);
         // No replay makes an error's full message again. Without it a status has the summary, and says so.
         // Only a preview needs the other.
@@ -126,8 +133,8 @@ impl Worker {
                 files.insert(file);
             }
         }
-        files.extend(given_files(store, &record, &submission).await.map_err(|missing| missing.to_string())?);
-        let own = refreshes_from(store, &record, base).await;
+        files.extend(given_files(store, record, &submission).await.map_err(|missing| missing.to_string())?);
+        let own = refreshes_from(store, record, base).await;
         for refreshes in [own, inherited_refreshes(store, &record.run, &submission).await] {
             let refreshes = refreshes.map_err(|missing| missing.to_string())?;
             files.extend(coordinator.files_of_refreshes(&record.run, &refreshes, base).await?);
@@ -135,7 +142,7 @@ impl Worker {
         if let Some(saved) = record.saved {
             files.extend(self.or_replay(&record.run, store.files_of(&record.run, saved.head).await).await?);
         }
-        Ok(RunBackup { run: record.run.clone(), record, files })
+        Ok(files)
     }
 }
 

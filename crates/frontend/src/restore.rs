@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_coordinator::consider;
 use baton_protocol::{
     Digest, Version,
-    backup::{BackupName, ClusterFacts, Handover, Restoration},
+    backup::{BackedUpRecord, BackupName, ClusterFacts, Handover, Restoration},
     checkpoint::{FileName, ID_RULE, RunKey, is_valid_id},
     record::RunRecord,
     view::Refusal,
@@ -94,10 +94,12 @@ impl Worker {
 
     /// Adds a run whose files have been restored. One that was added before stays as it is: this gives `false` if that is deleted, and
     /// fails if it was added from an older record.
-    pub async fn restore_run(&self, original: RunRecord) -> Result<bool, Refusal> {
-        let (parts, record) = (&self.parts, original.clone().restored());
+    pub async fn restore_run(&self, original: BackedUpRecord) -> Result<bool, Refusal> {
+        let mut handover = Handover { versions: original.earlier_clusters, ..original.record.handover() };
+        let (parts, record) = (&self.parts, original.record.restored());
         require_valid(&record.run)?;
-        self.restoration().await?.ok_or_else(not_restored)?;
+        let restoration = self.restoration().await?.ok_or_else(not_restored)?;
+        handover.versions.insert(restoration.original, handover.version);
         let (run, id) = (&record.run, &record.run.id);
         loop {
             let entry = parts.registry.get(id).await.map_err(unavailable)?;
@@ -116,7 +118,7 @@ impl Worker {
             let submission =
                 parts.stored_submissions.save(&record, &submission, has_values).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
-            parts.registry.note_handovers(&[(id, original.handover())], &[]).await.map_err(unavailable)?;
+            parts.registry.note_handovers(&[(id, handover.clone())], &[]).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;
         }
     }

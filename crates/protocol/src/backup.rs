@@ -47,7 +47,7 @@ impl Descent {
 
 /// One run as of one saved version. A client passes the record on as it is, as it may be of a later release.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RunBackup<R = RunRecord> {
+pub struct RunBackup<R = BackedUpRecord> {
     /// Which run.
     pub run: RunKey,
     /// Its record.
@@ -56,9 +56,31 @@ pub struct RunBackup<R = RunRecord> {
     pub files: BTreeSet<FileName>,
 }
 
+/// A run's record, and where the run has come from. An earlier release reads it as the record alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+pub struct BackedUpRecord {
+    /// The record.
+    #[serde(flatten)]
+    pub record: RunRecord,
+    /// The version that it had saved in each cluster before the one that is backed up, by identity.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_clusters: BTreeMap<String, Version>,
+}
+
+/// `flatten` cannot read every type, such as a map whose keys are numbers.
+impl TryFrom<serde_json::Value> for BackedUpRecord {
+    type Error = serde_json::Error;
+
+    fn try_from(value: serde_json::Value) -> Result<Self, Self::Error> {
+        let earlier_clusters = value.get("earlier_clusters").map(BTreeMap::deserialize).transpose()?;
+        Ok(Self { record: RunRecord::deserialize(&value)?, earlier_clusters: earlier_clusters.unwrap_or_default() })
+    }
+}
+
 /// Some runs, in the order of their ids.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BackupPage<R = RunRecord> {
+pub struct BackupPage<R = BackedUpRecord> {
     /// Those whose files could be listed.
     pub runs: Vec<RunBackup<R>>,
     /// The ids of the others, which must be pinned first.
@@ -97,7 +119,7 @@ pub struct Handover {
     pub sequence: u64,
     /// Its newest saved version.
     pub version: Version,
-    /// In a copy: the same for each cluster that its folders have been part of, by identity.
+    /// The same for each cluster that it has come through, by identity. An earlier release's restore has noted none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub versions: BTreeMap<String, Version>,
 }
