@@ -103,6 +103,12 @@ def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
         "SELECT CASE exported WHEN hold THEN 1 WHEN ' ' THEN 2 END AS a, exported BETWEEN ' ' AND hold AS b FROM t",
         r"SELECT id, c ~ '^P\d+' AS a, c ~ '1.*' AS b, c SIMILAR TO '(P1|no)%|P3%' AS d"
         " FROM (SELECT id, coalesce(policy, 'none') AS c FROM t) u",
+        "SELECT id, CASE 'P1 ' WHEN policy THEN 1 WHEN note THEN 2 END AS a, CASE 'P1' WHEN policy THEN 1 END AS b FROM t",
+        "SELECT id, (SELECT count(*) FROM t WHERE hold IN (a.note, 'x')) AS n FROM t a",
+        "SELECT id, (SELECT count(*) FROM t WHERE exported IN (a.hold, a.policy, hold)) AS n FROM t a",
+        "SELECT id, (SELECT ' ' IN (a.note, a.hold)) AS b, (SELECT 'P1  ' IN (a.hold, a.note, NULL)) AS c FROM t a",
+        "SELECT id, policy IN ('P1 '::text, 'x') AS a, policy NOT IN ('P1 '::text, note) AS b FROM t",
+        r"SELECT id, policy SIMILAR TO '\(|P1|x%' AS a, policy SIMILAR TO '[)]|P1|x%' AS b FROM t",
         "SELECT count(DISTINCT coalesce(hold, ' ')) AS n FROM t",
         "SELECT count(*) AS n FROM (SELECT ' ' AS k UNION SELECT hold FROM t UNION SELECT note FROM t) u",
         "SELECT count(*) AS n FROM (SELECT exported FROM t UNION SELECT policy FROM t) u",
@@ -117,6 +123,25 @@ def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
 )
 def test_a_text_becomes_a_char_where_it_does_in_postgresql(agrees, query):
     agrees(query)
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        "'P1 ' = ANY(codes[1:2])",
+        "'P1 ' = ANY(codes || codes)",
+        "'x' = ANY(array_append(codes, 'x '))",
+        "'x' = ANY(array_prepend('x ', codes))",
+        "'x' = ANY(CASE WHEN id = 1 THEN ARRAY['x '] ELSE codes END)",
+        "cardinality(array_remove(codes, 'P1 '))",
+        "'P1 ' > ANY(codes)",
+        "hold = ANY(exports) IS TRUE",
+        "array_position(exports, policy)",
+    ],
+)
+def test_so_does_an_item_of_a_list(agrees, item):
+    lists = "SELECT array_agg(policy ORDER BY id) AS codes, array_agg(exported ORDER BY id) AS exports FROM t"
+    agrees(f"SELECT id, {item} AS v FROM t, lists", lists=lists)
 
 
 def test_a_pattern_that_needs_an_unknown_width_is_refused(connected, legacy):
@@ -149,10 +174,7 @@ def test_state_and_rules_keep_subtypes(connected, legacy):
     assert rows(connected.cluster, *legacy(query, state=state, loop={"iterations": 3})) == [(True, 0.5, 7)] * 3
 
 
-PADDED = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-postgres-state-keeps-its-padding.md")
-
-
-@pytest.mark.parametrize("reader", ["itself", pytest.param("another", marks=PADDED)])
+@pytest.mark.parametrize("reader", ["itself", "another"])
 def test_given_state_may_have_its_padding(reader, connected, legacy, tmp_path):
     state = {"watch": {"start": "SELECT policy FROM t WHERE id = 4"}}
     query = "SELECT count(*) AS n FROM t JOIN watch ON exported = watch.policy"
@@ -166,7 +188,6 @@ def test_given_state_may_have_its_padding(reader, connected, legacy, tmp_path):
     assert rows_of(connected.cluster, fork)[-1] == (2,)
 
 
-@PADDED
 def test_so_may_a_list_in_state(connected, legacy):
     start = "SELECT array_agg(policy ORDER BY id) AS codes FROM t"
     state = {"w": {"start": start, "next": "SELECT ARRAY['P1 '] FROM w"}}

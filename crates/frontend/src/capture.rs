@@ -16,7 +16,7 @@ use baton_protocol::{
     view::{Read, Refusal},
 };
 use baton_submission::Captor;
-use baton_types::{ConnectedTable, Doubt, Service};
+use baton_types::{ConnectedTable, Doubt, Service, Subtype, unpadded};
 
 use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
 
@@ -196,19 +196,32 @@ impl Capturing<'_> {
         worker.audit_input(id, table, saved.version);
         let schema = schema_of(&columns.arrow).map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut capture = Capture::new(spec, &schema, self.bytes_left).map_err(invalid)?;
+        let doubts = worker.doubts_of(record, saved.version, table, &schema).await?;
+        let trim = trimming_chars(&schema, &doubts);
         if is_sink {
             for batch in &saved.sinks[position] {
                 let (schema, rows) = (schema.clone(), worker.sink_rows(id, uid, position, batch).await?);
-                let decode = move || decode_sink_rows(&schema, rows).map_err(|error| error.to_string());
+                let trim = trim.clone();
+                let decode = move || decode_sink_rows(&schema, rows).map(trim).map_err(|error| error.to_string());
                 capture = worker.add_rows(capture, Box::new(decode)).await?;
             }
         } else {
             let rows = saved.state[position].arrow.clone();
-            capture =
-                worker.add_rows(capture, Box::new(move || decode_table(&rows).map_err(|it| it.to_string()))).await?;
+            let decode = move || decode_table(&rows).map(trim).map_err(|error| error.to_string());
+            capture = worker.add_rows(capture, Box::new(decode)).await?;
         }
-        let doubts = worker.doubts_of(record, saved.version, table, &schema).await?;
         Ok((capture, Some(TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }), doubts))
+    }
+}
+
+/// State is saved as it was given, so a run's `char` columns may have their padding.
+fn trimming_chars(columns: &Schema, doubts: &[Doubt]) -> impl Fn(RecordBatch) -> RecordBatch + Clone + use<> {
+    let chars = doubts.iter().filter(|doubt| doubt.subtype().is_some_and(Subtype::is_char));
+    let chars = Vec::from_iter(chars.filter_map(|doubt| columns.index_of(&doubt.column).ok()));
+    move |rows| {
+        let (schema, mut values, _) = rows.into_parts();
+        chars.iter().for_each(|&at| values[at] = unpadded(&values[at]));
+        RecordBatch::try_new(schema, values).expect("the columns have kept their types")
     }
 }
 

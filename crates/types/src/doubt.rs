@@ -99,6 +99,11 @@ impl Doubt {
         self.has_spellings() && self.file.ends_with(MIXED)
     }
 
+    /// The column's, if that is what it is about.
+    pub fn subtype(&self) -> Option<crate::Subtype> {
+        (self.suspicion == Suspicion::Padded).then(|| crate::Subtype::named(&self.file))
+    }
+
     /// Whether it comes from a database's type, and not from a guess.
     pub fn is_certain(&self) -> bool {
         matches!(self.suspicion, Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Padded) || self.has_spellings()

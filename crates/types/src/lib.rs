@@ -33,7 +33,7 @@ pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
-pub use subtype::Subtype;
+pub use subtype::{Subtype, unpadded};
 pub use text::{Style, cast_to_text, formatter, reversible_formatter};
 pub use time_texts::{DroppedPart, dropped_part, is_count_of_ticks, iso_texts, names_a_zone, with_fixed_offset};
 pub use truncate::truncate;

@@ -1,5 +1,9 @@
 //! Types that PostgreSQL tells apart, and that are one type in a plan.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, ListArray, StringArray};
+
 /// Decides how an integer is divided, and how a text is compared. Like a type, it stays with a value in every column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Subtype {
@@ -32,4 +36,14 @@ impl Subtype {
     pub fn is_char(self) -> bool {
         matches!(self, Self::Char(_))
     }
+}
+
+/// Texts, or lists of them, as a `char` holds them. Any other values stay as they are.
+pub fn unpadded(values: &ArrayRef) -> ArrayRef {
+    if let Some(lists) = values.as_list_opt::<i32>() {
+        let (item, offsets, items, nulls) = lists.clone().into_parts();
+        return Arc::new(ListArray::new(item, offsets, unpadded(&items), nulls));
+    }
+    let Some(texts) = values.as_string_opt::<i32>() else { return values.clone() };
+    Arc::new(StringArray::from_iter(texts.iter().map(|text| Some(text?.trim_end_matches(' ')))))
 }

@@ -107,11 +107,10 @@ impl Compiler<'_> {
 
     /// Those of an input's columns. Texts differ only if some input has a `char(n)`.
     pub(super) fn subtypes_of(&self, input: &crate::InputFacts) -> Vec<Subtype> {
-        let named = |doubt: &Doubt| (doubt.suspicion == Suspicion::Padded).then(|| Subtype::named(&doubt.file));
-        let has_chars = self.doubts().filter_map(named).any(Subtype::is_char);
+        let has_chars = self.doubts().filter_map(Doubt::subtype).any(Subtype::is_char);
         let of_column = |field: &FieldRef| {
             let other = if has_chars && field.data_type().is_string() { Subtype::Varchar } else { Subtype::Plain };
-            input.doubts.iter().find(|it| it.column == *field.name()).and_then(named).unwrap_or(other)
+            input.doubts.iter().find(|it| it.column == *field.name()).and_then(Doubt::subtype).unwrap_or(other)
         };
         input.schema.fields().iter().map(of_column).collect()
     }

@@ -16,6 +16,7 @@ use crate::{
     algebra::expr::{cast, ready_for_cast, test},
     file::Text,
     kernels,
+    query::item_type,
     sql_error::{SqlError, suggest},
     types::{has_places, type_name, with_leaves},
     unique::distinct_names,
@@ -76,10 +77,12 @@ pub fn conform(values: Vec<Expr>, table: &Schema, role: Role) -> Result<Vec<Expr
 
 /// Takes the trailing spaces off the values for a table's `char` columns.
 pub fn trim_chars(values: &mut [Expr], table: &[Subtype]) {
-    for (value, _) in
-        values.iter_mut().zip(table).filter(|(value, it)| it.is_char() && value.data_type == DataType::Utf8)
-    {
-        value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
+    for (value, _) in values.iter_mut().zip(table).filter(|(_, subtype)| subtype.is_char()) {
+        if value.data_type == DataType::Utf8 {
+            value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
+        } else if item_type(&value.data_type).is_string() {
+            value.kind = ExprKind::Function(Arc::new(kernels::as_char().into()), vec![value.clone()]);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::DataType,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY},
 };
-use baton_types::cast_to_text;
+use baton_types::{cast_to_text, in_plan, unpadded};
 
 use super::{
     Kernel,
@@ -37,6 +37,19 @@ pub fn padded(width: u32) -> Kernel {
         let texts = cast(&arguments[0], &DataType::Utf8View)?;
         Ok(cast(&LargeStringArray::from_iter(texts.as_string_view().iter().map(|it| it.map(pad))), &DataType::Utf8)?)
     })
+}
+
+/// The name of [`as_char`].
+pub const AS_CHAR: &str = "as_char";
+
+/// Makes a `char` of a text, or of each item of a list.
+pub fn as_char() -> Kernel {
+    Kernel::new(AS_CHAR, None, |arguments| Ok(unpadded(&cast(&arguments[0], &in_plan(arguments[0].data_type()))?)))
+}
+
+/// Makes a `text` of a constant or a `char`. That changes only how it is compared.
+pub fn as_plain_text() -> Kernel {
+    Kernel::new("as_text", None, |arguments| Ok(arguments[0].clone()))
 }
 
 fn as_texts(values: &ArrayRef) -> datafusion_common::Result<ArrayRef> {

@@ -12,7 +12,7 @@ use datafusion_common::{
 };
 use datafusion_expr::{
     BinaryExpr, Case, Cast, Expr, ExprSchemable, Like, LogicalPlan, Operator, TryCast, binary_expr,
-    expr::{InSubquery, SetComparison},
+    expr::{InList, InSubquery, SetComparison},
     lit,
 };
 use datafusion_functions::string::rtrim;
@@ -20,6 +20,7 @@ use datafusion_functions::string::rtrim;
 use super::{
     UNTYPED,
     items::change_item,
+    operand::item_type,
     patterns::{is_open_like, is_open_regex, is_open_similar},
     subtypes::{Context, common, kept_argument},
 };
@@ -34,6 +35,11 @@ use crate::{
 
 /// These give one of their arguments, or a list of them.
 const CHOICES: [&str; 5] = ["coalesce", "nvl", "least", "greatest", "make_array"];
+/// These give a list with items of all their arguments.
+const MERGES: &str = "append concat prepend replace replace_all replace_n resize union";
+/// These give items of their first argument, or look for some in it.
+const PICKS: &str = "any_value compact distinct except has_all has_any intersect max min pop_back pop_front positions \
+    remove remove_all remove_n repeat reverse slice sort";
 
 pub fn in_expression(expr: Expr, context: &Context) -> Result<Expr> {
     let down = |mut part| show_padding(&mut part, context).map(|()| Transformed::yes(part));
@@ -55,7 +61,8 @@ pub fn subtype_of(expr: &Expr, context: &Context) -> Subtype {
     let of = |value| subtype_of(value, context);
     let of_choice = |values: Vec<_>| common(values.into_iter().filter(|it: &&Expr| !is_null(it)).map(of));
     // PostgreSQL has no functions and operators for `varchar`, and takes those for `text`.
-    let of_operand = |value| Some(of(value)).filter(|it| it.is_char()).unwrap_or_default();
+    let only_char = |subtype: Subtype| if subtype.is_char() { subtype } else { Subtype::Plain };
+    let of_operand = |value| only_char(of(value));
     match expr {
         _ if is_null(expr) || text_of(expr).is_some() => Subtype::Untyped,
         Expr::Case(it) => {
@@ -72,7 +79,10 @@ pub fn subtype_of(expr: &Expr, context: &Context) -> Subtype {
             (UNTYPED | "array_element", [value, ..]) => of(value),
             ("nullif", [value, other]) if becomes_char(of(value), of(other)) => Subtype::Char(None),
             ("nullif", [value, _]) => of_operand(value),
+            (kernels::AS_CHAR, [value]) => Some(of(value)).filter(|it| it.is_char()).unwrap_or(Subtype::Char(None)),
             (name, values) if CHOICES.contains(&name) => of_choice(values.iter().collect()),
+            (name, values) if is_among(MERGES, name) => only_char(of_choice(values.iter().collect())),
+            (name, [list, ..]) if is_among(PICKS, name) => of_operand(list),
             _ => Subtype::Plain,
         },
         Expr::WindowFunction(call)
@@ -93,6 +103,19 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
     if subtype_of(part, context).is_char() {
         let others = choices(part).into_iter().filter(|value| !subtype_of(value, context).is_char());
         others.for_each(|value| trim(value, context.schema));
+        if let Expr::ScalarFunction(call) = part
+            && [MERGES, PICKS].iter().any(|names| is_among(names, call.name()))
+        {
+            call.args.iter_mut().for_each(|value| trim(value, context.schema));
+        }
+    }
+    match part {
+        Expr::InList(test) => give_one_type(test, context),
+        // PostgreSQL settles the type of this constant before it looks at the arms.
+        Expr::Case(Case { expr: Some(value), .. }) if text_of(value).is_some_and(|it| it.ends_with(' ')) => {
+            convert(value, kernels::as_plain_text());
+        }
+        _ => {}
     }
     if let Some(pairs) = in_pairs(part, context) {
         *part = pairs;
@@ -106,8 +129,9 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
             compare(value, when_then_expr.iter_mut().map(|arm| &mut *arm.0), context);
         }
         Expr::ScalarFunction(call) => {
-            if let ("nullif" | "array_has" | "array_position", [value, other, ..]) =
+            if let (name @ ("nullif" | "array_has" | "array_position"), [value, other, ..]) =
                 (call.func.name(), &mut call.args[..])
+                && (name != "array_position" || subtype_of(value, context).is_char())
             {
                 compare(value, [other], context);
             }
@@ -127,6 +151,23 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+/// If several items name no column of their own query, PostgreSQL makes an array of them, in the value's type if it has one.
+fn give_one_type(test: &mut InList, context: &Context) {
+    let is_of_row = |part: &Expr| match part {
+        Expr::ScalarSubquery(query) => Ok(!query.outer_ref_columns.is_empty()),
+        other => Ok(matches!(other, Expr::Column(_))),
+    };
+    let items = test.list.iter_mut().filter(|item| matches!(item.exists(is_of_row), Ok(false)));
+    let (own, items) = (subtype_of(&test.expr, context), Vec::from_iter(items.map(|it| (subtype_of(it, context), it))));
+    if items.len() < 2 {
+        return;
+    }
+    let are_chars = common([own].into_iter().chain(items.iter().map(|it| it.0))).is_char();
+    for (subtype, item) in items.into_iter().filter(|it| it.0.is_char() != are_chars && !becomes_char(it.0, own)) {
+        convert(item, if subtype.is_char() { kernels::as_plain_text() } else { kernels::as_char() });
+    }
 }
 
 /// A value that becomes a `char` does so only beside one. So it is compared with each of several others on its own.
@@ -190,8 +231,17 @@ pub fn trim(value: &mut Expr, schema: &DFSchema) {
         _ if value.get_type(schema).is_ok_and(|it| it.is_string()) => {
             *value = rtrim().call(vec![std::mem::take(value)])
         }
+        _ if value.get_type(schema).is_ok_and(|it| item_type(&it).is_string()) => convert(value, kernels::as_char()),
         _ => {}
     }
+}
+
+fn convert(value: &mut Expr, kernel: kernels::Kernel) {
+    *value = kernel.call(vec![std::mem::take(value)]);
+}
+
+fn is_among(list_functions: &str, name: &str) -> bool {
+    name.strip_prefix("array_").is_some_and(|name| list_functions.split_whitespace().any(|it| it == name))
 }
 
 /// Gives a `char` its padding back, if the part matches it with a pattern that could tell.
@@ -219,7 +269,7 @@ fn show_padding(part: &mut Expr, context: &Context) -> Result<()> {
 
 fn pad(value: &mut Expr, context: &Context) -> Result<()> {
     match subtype_of(value, context) {
-        Subtype::Char(Some(width)) => *value = kernels::padded(width).call(vec![std::mem::take(value)]),
+        Subtype::Char(Some(width)) => convert(value, kernels::padded(width)),
         Subtype::Char(None) if choices(value).is_empty() => {
             return Err(refusal(
                 "PostgreSQL would match this pattern with the padding of a `char`, whose width is not known here",

@@ -1,6 +1,6 @@
 //! Tells the open patterns: those that need no trailing space, and take any. Padding makes no difference to them.
 
-use regex_syntax::hir::{Class, Hir, HirKind, Look};
+use regex_syntax::hir::{Class, Dot, Hir, HirKind, Look};
 
 use crate::lower::as_regex;
 
@@ -9,13 +9,20 @@ pub fn is_open_like(pattern: &str) -> bool {
 }
 
 pub fn is_open_similar(pattern: &str) -> bool {
-    let mut depth = 0;
-    let mut branches = pattern.split(|it| {
-        depth += i32::from(it == '(') - i32::from(it == ')');
-        it == '|' && depth == 0
-    });
-    let is_open = |start: &str| !start.ends_with('\\') && is_open_regex(as_regex(start, '\\').trim_end_matches('$'));
-    branches.all(|branch| branch.strip_suffix('%').is_some_and(is_open))
+    regex_syntax::parse(as_regex(pattern, '\\').trim_end_matches('$'))
+        .is_ok_and(|regex| ends_with_any_text(true, &regex))
+}
+
+/// Whether each branch does, after a part that [stops before the padding](stops_before_padding).
+fn ends_with_any_text(has_stopped: bool, regex: &Hir) -> bool {
+    match regex.kind() {
+        HirKind::Repetition(it) => has_stopped && (it.min, it.max) == (0, None) && *it.sub == Hir::dot(Dot::AnyChar),
+        HirKind::Concat(parts) if let [start @ .., last] = &parts[..] => {
+            ends_with_any_text(start.iter().fold(has_stopped, stops_before_padding), last)
+        }
+        HirKind::Alternation(branches) => branches.iter().all(|it| ends_with_any_text(has_stopped, it)),
+        _ => false,
+    }
 }
 
 pub fn is_open_regex(pattern: &str) -> bool {
