@@ -14,7 +14,11 @@ use datafusion_sql::sqlparser::{
 };
 
 use crate::{
-    algebra::{Column, expr::cast},
+    algebra::{
+        Column,
+        durations::{Days, Purpose},
+        expr::cast,
+    },
     doubts::Tracker,
     lower,
     query::{
@@ -128,6 +132,9 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let mut condition = lower::expression(&Binder::default().expression(syntax, &schema, subtypes)?, schema, columns)?;
     condition.check_size()?;
     Tracker::check_predicate(&mut condition, scope)?;
+    for purpose in Purpose::ALL {
+        Days { purpose, columns: &purpose.in_scope(scope) }.apply(&mut condition);
+    }
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
         other => {

@@ -1,13 +1,13 @@
 //! What a whole workflow or rule computes with. It decides which type a constant has got, where the text does not say.
 
-use arrow::datatypes::DataType::{self, *};
+use arrow::datatypes::DataType::*;
 use baton_plan::{Expr, ExprKind, Graph, Relation};
 use datafusion_expr::Operator;
 
 use super::typed::{is_comparison, was_integer};
 use crate::{
     algebra::expr::constant_of,
-    types::{has_places, is_quotient, with_leaves},
+    types::{has_local_zone, has_places, is_quotient, with_leaves},
 };
 
 #[derive(Clone, Copy, Default)]
@@ -83,10 +83,6 @@ impl Facts {
         let compares = matches!(expr.kind, ExprKind::Binary(operator, ..) if is_comparison(operator));
         expr.children().into_iter().for_each(|operand| self.add(operand, compares));
     }
-}
-
-pub fn has_local_zone(data_type: &DataType) -> bool {
-    matches!(data_type, Timestamp(_, Some(zone)) if &**zone != "UTC")
 }
 
 /// Whether it is NULL or an integer, in whatever type.

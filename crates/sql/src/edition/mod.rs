@@ -72,7 +72,7 @@ impl Edition {
         with_stack_for(parser.bytes_of(text), || {
             let facts = Facts::of_expr(condition);
             syntax::admit(self, Context { declared: &declared, facts }, written_expression(text).as_ref())?;
-            typed::admit_expr(self, condition)
+            typed::admit_condition(self, condition)
         })
     }
 }

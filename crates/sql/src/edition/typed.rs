@@ -8,12 +8,12 @@ use baton_plan::{AggregateCall, Expr, ExprKind, Relation, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::{Changed, EDITION, Edition, facts::has_local_zone};
+use super::{Changed, EDITION, Edition};
 use crate::{
     algebra::expr::constant_of,
-    kernels::{Kernel, SCALINGS},
-    query::is_rounding,
-    types::{has_places, type_name},
+    kernels::{INTERVAL, Kernel, SCALINGS},
+    query::{is_rounding, item_type},
+    types::{has_local_zone, has_places, type_name},
 };
 
 /// Those that have not changed since edition 1, which was the first to have any.
@@ -48,6 +48,8 @@ pub fn admit_operator(edition: Edition, relation: &Relation) -> Result<(), Chang
 fn admit_aggregate(edition: Edition, call: &AggregateCall) -> Result<(), Changed> {
     let name = call.function.name();
     let keeps_type = matches!(name, "count" | "sum" | "min" | "max");
+    let picks_days = call.arguments.len() == 2 && has_call(&call.arguments[0], &["days"]);
+    edition.admit(if picks_days { 4 } else { 0 }, format_args!("`{name}` of a computed duration"))?;
     let is_rounded = name == "avg" && !call.data_type.is_floating();
     let since = if is_rounded { 3 } else { u32::from(!keeps_type && !is_plain(&call.data_type)) };
     edition.admit(since, format_args!("`{name}` that gives a {}", type_name(&call.data_type)))
@@ -57,9 +59,14 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
     if let Some(construct) = changed_in_edition_3(expr) {
         edition.admit(3, construct)?;
     }
+    if let Some(construct) = changed_in_edition_4(expr) {
+        edition.admit(4, construct)?;
+    }
     let (mut operands, result) = (expr.children(), &expr.data_type);
     let (since, operation) = match &expr.kind {
         ExprKind::Column(_) | ExprKind::Iteration | ExprKind::Last | ExprKind::Rules(_) => return Ok(()),
+        // They change nothing unless a `with_days` takes them.
+        _ if is_call(expr, &["days"]) && !expr.any(&|part| changed_in_edition_4(part).is_some()) => return Ok(()),
         ExprKind::Literal(value) => {
             let is_plain =
                 value.is_null() || was_integer(value) || !(has_places(result) || matches!(result, Float32 | UInt64));
@@ -100,6 +107,46 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
     let types = Vec::from_iter(expr.children().into_iter().take(2).map(|it| type_name(&it.data_type)));
     edition.admit(since, format_args!("{operation} of a {}", types.join(" and a ")))?;
     operands.into_iter().try_for_each(|operand| admit_expr(edition, operand))
+}
+
+/// A rule's predicate.
+pub fn admit_condition(edition: Edition, condition: &Expr) -> Result<(), Changed> {
+    let takes_days = condition.any(&|part| is_call(part, &["with_days"]) || is_list_of_intervals(part));
+    edition.admit(if takes_days { 4 } else { 0 }, "the days of a computed duration")?;
+    admit_expr(edition, condition)
+}
+
+fn changed_in_edition_4(expr: &Expr) -> Option<&'static str> {
+    let is_split = |value: &Expr| has_call(value, &["to_interval", "with_days"]);
+    match &expr.kind {
+        ExprKind::Binary(Operator::RegexMatch, value, pattern) if has_call(value, &["padded"]) => {
+            let regex = constant_of(pattern)?.try_as_str()??;
+            (regex.contains('|') && (regex.contains('[') || regex.contains(r"\x{")))
+                .then_some("a `char` under a pattern with branches")
+        }
+        ExprKind::Case(arms, _) if expr.data_type == INTERVAL && is_split(expr) => {
+            has_call(&arms.first()?.0, &["least", "greatest", "nullif"]).then_some("a choice among computed durations")
+        }
+        ExprKind::Function(_, keys) if is_call(expr, &["packed"]) => keys
+            .last()
+            .is_some_and(|it| it.data_type == INTERVAL && is_split(it))
+            .then_some("an aggregate of computed durations"),
+        _ if is_list_of_intervals(expr) => is_split(expr).then_some("a list of computed durations"),
+        _ => is_call(expr, &["clock_days"]).then_some("a duration beside a timestamp with a zone"),
+    }
+}
+
+fn is_list_of_intervals(value: &Expr) -> bool {
+    value.data_type.is_nested() && *item_type(&value.data_type) == INTERVAL
+}
+
+/// A kernel goes by its name up to the bracket.
+fn is_call(expr: &Expr, names: &[&str]) -> bool {
+    matches!(&expr.kind, ExprKind::Function(it, _) if it.name().split('[').next().is_some_and(|it| names.contains(&it)))
+}
+
+fn has_call(expr: &Expr, names: &[&str]) -> bool {
+    expr.any(&|part| is_call(part, names))
 }
 
 fn changed_in_edition_3(expr: &Expr) -> Option<&'static str> {

@@ -29,8 +29,8 @@ pub use quantiles::{Neighbour, interpolate, values_before};
 pub use spellings::spelt_like;
 pub use texts::{AS_CHAR, as_char, as_plain_text, has_own_text, padded, to_text, to_text_inside};
 pub use times::{
-    INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, round_inside, round_timestamps,
-    scale_spans, seconds_of_intervals,
+    INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, durations_with_days_if,
+    intervals_inside, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
 };
 
 use crate::{algebra::expr::constant_of, types::type_name};

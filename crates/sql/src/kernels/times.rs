@@ -14,6 +14,7 @@ use arrow::{
 use datafusion_common::Result;
 
 use super::Kernel;
+use crate::types::with_leaves;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 /// The names of [`scale_spans`].
@@ -57,6 +58,32 @@ pub fn durations_with_days() -> Kernel {
         })?;
         Ok(Arc::new(split))
     })
+}
+
+/// The same with as many days as fit if the second argument is true, and else with none.
+pub fn durations_with_days_if() -> Kernel {
+    Kernel::new("clock_days", Some(INTERVAL), |arguments| {
+        let (split, has_days) = (intervals(&arguments[0])?, arguments[1].as_boolean());
+        let chosen = split.iter().zip(has_days).map(|(it, has_days)| if has_days? { it } else { it.map(without_days) });
+        Ok(Arc::new(IntervalMonthDayNanoArray::from_iter(chosen)))
+    })
+}
+
+/// The same for all durations in lists of this type.
+pub fn intervals_inside(lists: &DataType, has_days: bool) -> Kernel {
+    let wanted = with_leaves(lists, |_| INTERVAL);
+    match has_days {
+        true => Kernel::of_leaves("inner_days", &wanted, |it, _| Ok(Arc::new(intervals(it)?))),
+        false => Kernel::of_leaves("inner_hours", &wanted, |it, _| {
+            Ok(Arc::new(intervals(it)?.unary::<_, IntervalMonthDayNanoType>(without_days)))
+        }),
+    }
+}
+
+/// One of over 292 years keeps them, as its nanoseconds would overflow.
+fn without_days(split: IntervalMonthDayNano) -> IntervalMonthDayNano {
+    let length = i128::from(split.days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(split.nanoseconds);
+    length.try_into().map_or(split, |length| IntervalMonthDayNano::new(0, 0, length))
 }
 
 pub fn days_of_intervals() -> Kernel {

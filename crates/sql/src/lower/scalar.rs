@@ -26,7 +26,7 @@ use crate::{
     algebra::{
         Column, Rel,
         all_digits::may_drop_digits,
-        durations::as_interval,
+        durations::Days,
         expr::*,
         fields::{ByName, renamed},
         instants::unwidened,
@@ -313,7 +313,7 @@ impl Site<'_, '_> {
                     return Ok(kernels::seconds_of_intervals().apply(vec![span.clone()]));
                 }
                 // The minutes of a duration would be all its minutes.
-                DataType::Duration(_) if !is_epoch => *span = as_interval(span.clone(), &[]),
+                DataType::Duration(_) if !is_epoch => *span = Days::default().as_interval(span),
                 _ => {}
             }
         }
