@@ -234,9 +234,26 @@ def test_a_rounded_integer_in_state_is_divided_as_a_fraction(connected, legacy):
     assert rows(connected.cluster, *legacy("SELECT n / 2 AS half FROM w", state=state)) == [(0.5,)]
 
 
+def test_its_quotient_may_go_round_the_loop_through_a_step(connected, legacy):
+    state = {"w": {"start": "SELECT floor(id * 7) AS n FROM t WHERE id = 1", "next": "SELECT half FROM q"}}
+    flow = legacy("SELECT n / 2 AS half FROM w", state=state, loop={"iterations": 2})
+    assert rows(connected.cluster, *flow) == [(3,), (1,)]
+
+
 def test_a_digest_among_uuids_is_no_spelling_of_one(connected, legacy):
     query = "SELECT count(DISTINCT ref) AS n FROM (SELECT ref FROM t UNION ALL SELECT md5(policy) FROM t)"
     assert rows(connected.cluster, *legacy(query)) == [(5,)]
+
+
+def test_a_union_may_list_both_spellings_of_a_uuid(connected, legacy):
+    names = "SELECT ref FROM t WHERE id = 1 UNION ALL SELECT replace(ref, '-', '') FROM t WHERE id = 1"
+    query = f"SELECT count(*) AS n FROM t JOIN ({names}) USING (ref)"
+    assert rows(connected.cluster, *legacy(query)) == [(4,)]
+
+
+def test_a_constant_beside_uuids_is_one_without_its_hyphens_too(agrees):
+    made = f"SELECT coalesce(CASE WHEN id = 1 THEN ref END, '{UUID.replace('-', '')}') AS ref FROM t"
+    agrees("SELECT ref::text AS written, count(*) AS n FROM made GROUP BY ref", made=made)
 
 
 def test_the_next_run_reads_a_char_as_one(connected, legacy):

@@ -65,6 +65,7 @@ impl From<ArrowError> for EvalError {
 impl From<DataFusionError> for EvalError {
     fn from(error: DataFusionError) -> Self {
         let is_lack_of_room = match error.find_root() {
+            DataFusionError::External(own) if let Some(own) = own.downcast_ref::<Self>() => return own.clone(),
             DataFusionError::ArrowError(error, _) => is_lack_of_room(error),
             root => matches!(root, DataFusionError::ResourcesExhausted(_) | DataFusionError::IoError(_)),
         };

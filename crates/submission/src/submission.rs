@@ -272,6 +272,9 @@ impl Definition {
         let mut graph =
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
         self.check_edition(&workflow, &graph)?;
+        let describe = |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(changed.to_string()).to_string();
+        let exprs = graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut());
+        exprs.for_each(|expr| Edition(self.edition).halt_at_changed_rows(expr, describe));
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             let spec = Arc::make_mut(&mut input.spec);
             (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());

@@ -17,7 +17,11 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
 pub use self::padding::{add_subtype, without_subtype};
-use crate::{kernels::spelt_like, query::item_type, sql_error::SqlError};
+use crate::{
+    kernels::{spelt_like, with_separators},
+    query::item_type,
+    sql_error::SqlError,
+};
 
 /// These give their first argument, or a tidier form of it.
 const TIDYING_FUNCTIONS: [&str; 8] =
@@ -226,6 +230,15 @@ impl Tracker {
         doubt.iter().filter(|it| it.is_mixed()).for_each(|doubt| self.check_rows(values, doubt));
     }
 
+    /// A constant takes the type of the values beside it, so unless those are mixed its digits are no digest.
+    fn read_bare_digits(&self, value: &mut Expr, beside: &Doubt) {
+        let has_digits = matches!(beside.suspicion, Suspicion::Uuids | Suspicion::Macs) && !beside.is_mixed();
+        let mut texts = constant(value).iter().filter_map(|it| it.try_as_str()?);
+        if !self.is_spreading && has_digits && texts.any(|text| beside.is_misspelt(text)) {
+            value.kind = ExprKind::Function(Arc::new(with_separators().into()), vec![value.clone()]);
+        }
+    }
+
     /// One side of a comparison. If it is cast, that may be for no other reason than the other side's type.
     fn operand(&mut self, expr: &mut Expr, columns: &Doubts, comparison: Option<Comparison>) -> Option<Arc<Doubt>> {
         match (&mut expr.kind, comparison) {
@@ -290,7 +303,8 @@ impl Tracker {
         let (others, constants): (Vec<_>, Vec<_>) = exprs.into_iter().partition(|it| constant(it).is_empty());
         let doubt = others.into_iter().map(|expr| self.expr(expr, columns)).reduce(merged)??;
         let mut texts = constants.iter().filter_map(|it| constant(it)[0].try_as_str()?);
-        if texts.any(|text| doubt.is_other_spelling(text)) { merged(Some(doubt), None) } else { Some(doubt) }
+        let mixed = merged(Some(doubt.clone()), None)?;
+        Some(if texts.any(|text| mixed.is_other_spelling(text)) { mixed } else { doubt })
     }
 
     /// The doubt about the expression's values.
@@ -338,7 +352,10 @@ impl Tracker {
             }
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);
-                return self.exprs(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]), columns);
+                let mut results = Vec::from_iter(arms.iter_mut().map(|(_, then)| then).chain([&mut **otherwise]));
+                let doubt = self.exprs(results.iter_mut().map(|it| &mut **it), columns)?;
+                results.into_iter().for_each(|result| self.read_bare_digits(result, &doubt));
+                return Some(doubt);
             }
             ExprKind::Function(function, arguments) => {
                 let doubts = Vec::from_iter(arguments.iter_mut().map(|argument| self.expr(argument, columns)));

@@ -12,11 +12,12 @@ mod typed;
 
 use std::fmt::Display;
 
-use baton_plan::{Expr, Graph};
+use baton_plan::{Expr, ExprKind, Graph};
 
 use self::{facts::Facts, syntax::Context};
 use crate::{
     Workflow,
+    kernels::Kernel,
     query::{with_stack_for, written_expression, written_query},
 };
 
@@ -61,6 +62,20 @@ impl Edition {
             }
             graph.nodes.iter().try_for_each(|node| typed::admit_operator(self, &node.relation))
         })
+    }
+
+    /// Edition 2 compared some spellings of a `uuid` or an address that are now errors. Only the rows show whether a run
+    /// has one, so `expr` is made to pause it there, with the cause that `describe` gives.
+    pub fn halt_at_changed_rows(self, expr: &mut Expr, describe: fn(Changed) -> String) {
+        expr.visit_mut(&mut |part| {
+            if let ExprKind::Function(function, _) = &mut part.kind
+                && function.name().starts_with("spelt_like[")
+                && let Some(check) = function.inner().downcast_ref::<Kernel>()
+                && let Err(changed) = self.admit(3, "another spelling of a uuid or an address")
+            {
+                *function = std::sync::Arc::new(check.halting(describe(changed)).into());
+            }
+        });
     }
 
     /// Passes a rule's predicate, which `parser` has read as `condition`.

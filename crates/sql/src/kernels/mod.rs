@@ -19,14 +19,14 @@ use arrow::{
     array::{ArrayRef, AsArray},
     datatypes::DataType,
 };
-use baton_plan::{Expr, ExprKind};
+use baton_plan::{EvalError, Expr, ExprKind};
 use baton_types::{Style, formatter};
-use datafusion_common::{Result, ScalarValue, exec_err};
+use datafusion_common::{DataFusionError, Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
-pub use spellings::spelt_like;
+pub use spellings::{spelt_like, with_separators};
 pub use texts::{AS_CHAR, as_char, as_plain_text, has_own_text, padded, to_text, to_text_inside};
 pub use times::{
     INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, durations_with_days_if,
@@ -42,7 +42,7 @@ pub struct Kernel {
     name: String,
     /// `None` stands for the type of the first argument.
     result: Option<DataType>,
-    compute: Box<Compute>,
+    compute: Arc<Compute>,
     signature: Signature,
 }
 
@@ -53,7 +53,7 @@ impl Kernel {
         compute: impl Fn(&[ArrayRef]) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Self {
         let signature = Signature::variadic_any(Volatility::Immutable);
-        Self { name: name.into(), result, compute: Box::new(compute), signature }
+        Self { name: name.into(), result, compute: Arc::new(compute), signature }
     }
 
     /// Gives the type `wanted`. `convert` gets each leaf whose type is another there.
@@ -61,6 +61,14 @@ impl Kernel {
         let wanted = baton_types::in_plan(wanted);
         Self::new(format!("{name}[{wanted}]"), Some(wanted.clone()), move |arguments| {
             Ok(baton_types::convert_leaves(&arguments[0], &wanted, &|leaf, to| Ok(convert(leaf, to)?))?)
+        })
+    }
+
+    /// The same, but where this one fails for a row, it pauses the run for that `cause`.
+    pub fn halting(&self, cause: String) -> Self {
+        let compute = self.compute.clone();
+        Self::new(format!("halting[{}]", self.name), self.result.clone(), move |arguments| {
+            compute(arguments).map_err(|_| DataFusionError::External(EvalError::Halted(cause.clone()).into()))
         })
     }
 

@@ -41,10 +41,11 @@ pub(super) struct NewPredicates {
 
 impl PredicateParser for InEdition {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        let condition = self.0.parse(text, scope)?;
+        let mut condition = self.0.parse(text, scope)?;
         let halt =
             |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(format!("in a rule, {changed}")).to_string();
         self.1.admit_predicate(&self.0, text, &condition).map_err(|changed| EvalError::Halted(halt(changed)))?;
+        self.1.halt_at_changed_rows(&mut condition, halt);
         Ok(condition)
     }
 }
