@@ -1,5 +1,7 @@
 """A value keeps its meaning in the columns of other queries. PostgreSQL gives the answers."""
 
+import lightgbm
+import pandas as pd
 import pytest
 
 from harness.queries import rows, rows_of, write
@@ -254,6 +256,16 @@ def test_a_union_may_list_both_spellings_of_a_uuid(connected, legacy):
 def test_a_constant_beside_uuids_is_one_without_its_hyphens_too(agrees):
     made = f"SELECT coalesce(CASE WHEN id = 1 THEN ref END, '{UUID.replace('-', '')}') AS ref FROM t"
     agrees("SELECT ref::text AS written, count(*) AS n FROM made GROUP BY ref", made=made)
+
+
+@pytest.mark.parametrize("learnt", ["policy", "policy::text"])
+def test_a_model_finds_a_char_among_its_categories(connected, database, legacy, learnt):
+    frame = pd.DataFrame(database.query(f"SELECT {learnt} FROM legacy ORDER BY id"), columns=["policy"], dtype="category")
+    options = {"min_data_in_leaf": 1, "min_data_in_bin": 1, "num_threads": 1, "verbose": -1}
+    model = lightgbm.train(options, lightgbm.Dataset(frame, [1, 2, 4, 8], params=options), 5)
+    model.save_model(connected.root / "m.txt")
+    scores = rows(connected.cluster, *legacy("SELECT id, predict(m, policy) AS p FROM t", models={"m": "m.txt"}))
+    assert [score for _, score in scores] == pytest.approx(list(model.predict(frame)))
 
 
 def test_the_next_run_reads_a_char_as_one(connected, legacy):

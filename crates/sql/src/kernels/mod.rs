@@ -27,7 +27,7 @@ pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
 pub use spellings::{spelt_like, with_separators};
-pub use texts::{AS_CHAR, as_char, as_plain_text, has_own_text, padded, to_text, to_text_inside};
+pub use texts::{AS_CHAR, as_char, as_label, as_plain_text, has_own_text, padded, to_text, to_text_inside};
 pub use times::{
     INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, durations_with_days_if,
     intervals_inside, round_inside, round_timestamps, scale_spans, seconds_of_intervals,

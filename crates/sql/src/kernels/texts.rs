@@ -1,6 +1,6 @@
 //! Casts to and from texts, where Arrow writes or reads another text than PostgreSQL and DuckDB do.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, collections::HashMap, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, AsArray, LargeStringArray, StringArray},
@@ -50,6 +50,19 @@ pub fn as_char() -> Kernel {
 /// Makes a `text` of a constant or a `char`. That changes only how it is compared.
 pub fn as_plain_text() -> Kernel {
     Kernel::new("as_text", None, |arguments| Ok(arguments[0].clone()))
+}
+
+/// For a `char` of this `width`, the one of a model's `labels` that equals it, or else NULL. `feature` must identify those.
+pub fn as_label(feature: &str, labels: &[String], width: Option<u32>) -> Kernel {
+    // Of several the last counts: the one that the database would give, or else the shortest.
+    let mut labels = labels.to_vec();
+    labels.sort_by_key(|label| (Some(label.chars().count() as u32) == width, std::cmp::Reverse(label.len())));
+    let known: HashMap<_, _> = labels.into_iter().map(|it| (it.trim_end_matches(' ').to_owned(), it)).collect();
+    Kernel::new(format!("as_label[{feature} {width:?}]"), Some(DataType::Utf8), move |arguments| {
+        let texts = cast(&arguments[0], &DataType::Utf8View)?;
+        let labels = LargeStringArray::from_iter(texts.as_string_view().iter().map(|text| known.get(text?)));
+        Ok(cast(&labels, &DataType::Utf8)?)
+    })
 }
 
 fn as_texts(values: &ArrayRef) -> datafusion_common::Result<ArrayRef> {

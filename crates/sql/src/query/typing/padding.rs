@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use baton_models::Labels;
 use baton_types::Subtype;
 use datafusion_common::{
     DFSchema, Result,
@@ -12,7 +13,7 @@ use datafusion_common::{
 };
 use datafusion_expr::{
     BinaryExpr, Case, Cast, Expr, ExprSchemable, Like, LogicalPlan, Operator, TryCast, binary_expr,
-    expr::{InList, InSubquery, SetComparison},
+    expr::{InList, InSubquery, ScalarFunction, SetComparison},
     lit,
 };
 use datafusion_functions::string::rtrim;
@@ -27,6 +28,7 @@ use super::{
 use crate::{
     kernels,
     query::{
+        predict::features_of,
         time_units::is_comparison,
         written_types::{CHAR, VARCHAR},
     },
@@ -127,6 +129,17 @@ fn convert_operands(part: &mut Expr, context: &Context) -> Result<()> {
         Expr::InList(it) => compare(&mut it.expr, &mut it.list, context),
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
             compare(value, when_then_expr.iter_mut().map(|arm| &mut *arm.0), context);
+        }
+        // A model may have learnt its categories with their padding.
+        Expr::ScalarFunction(ScalarFunction { func, args }) if let Some(features) = features_of(func) => {
+            for (at, (value, feature)) in args.iter_mut().zip(features).enumerate() {
+                if let (Subtype::Char(width), Some(Labels::Texts(labels))) =
+                    (subtype_of(value, context), &feature.labels)
+                    && labels.iter().any(|label| label.ends_with(' '))
+                {
+                    convert(value, kernels::as_label(&format!("{} {at}", func.name()), labels, width));
+                }
+            }
         }
         Expr::ScalarFunction(call) => {
             if let (name @ ("nullif" | "array_has" | "array_position"), [value, other, ..]) =
