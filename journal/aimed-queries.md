@@ -115,3 +115,5 @@ still spoils all rows, in every plan alike.
 - These differences from DuckDB were taken for DataFusion's dialect: `substr` from a negative place, `$1` in the replacement
   of `regexp_replace`, NULL items in `array_has_any` and in the order of lists, the text of floats and timestamps, and `trunc`
   of a `BIGINT`, which is a `DOUBLE`. Time zones, maps and the rarer list functions were hardly compared.
+- `array_has_any([1, NULL], [NULL])` is true, as NULL equals NULL inside lists, and false in DuckDB. That breaks no promise:
+  PostgreSQL has no such function. Both have `&&`, which is false in all three. On `@>` with NULLs they differ.

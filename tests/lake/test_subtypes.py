@@ -30,7 +30,7 @@ PASSAGES = [
     "SELECT id, greatest(nullif(v, NULL), {other}) AS v FROM made JOIN t USING (id)",
     "SELECT id, (ARRAY[v, NULL] || {other})[id % 3] AS v FROM made JOIN t USING (id)",
     "SELECT min(id) AS id, unnest(array_agg(v ORDER BY -id) FILTER (WHERE id <> 4)) AS v FROM made GROUP BY id % 2",
-    "SELECT id, (vs[1:2])[2] AS v FROM (SELECT id, array_agg(v) OVER (ORDER BY id) AS vs FROM made) u",
+    "SELECT id, (vs[1:2])[id] AS v FROM t, (SELECT DISTINCT array_agg(v ORDER BY id) AS vs FROM made) u",
     "SELECT id, v FROM made UNION ALL SELECT -id, {other} FROM t",
     "SELECT id, v FROM made INTERSECT SELECT id, v FROM made WHERE id > 1",
 ]
@@ -94,11 +94,11 @@ def test_a_computed_duration_has_its_own_days_in_any_clause(agrees, query):
 
 
 def test_so_it_has_in_a_rule_and_in_what_postgresql_lacks(connected, legacy):
-    predicates = "(1, 'extract(hour FROM v) = 40', 1), (2, 'CAST(vs[1] AS TEXT) = ''40:00:00'''', 2)"
+    predicates = "(1, 'extract(hour FROM v) = 40', 1), (2, 'extract(hour FROM vs[1]) = 40', 2)"
     state = {"rules": {"start": f"SELECT * FROM (VALUES {predicates}) v(rule_id, predicate, weight)"}}
     query = """SELECT sum(rule_score(rules)) AS score, arg_min(v, id)::text AS a, arg_min(v, policy)::text AS b,
         min(array_to_string(vs, ',')) AS c FROM (SELECT *, [v] AS vs FROM (SELECT *, (closed - opened) * 2 AS v FROM t))"""
-    assert rows(connected.cluster, *legacy(query, state=state)) == [(3, "40:00:00", "40:00:00", "14:00:00")]
+    assert rows(connected.cluster, *legacy(query, state=state)) == [(6, "40:00:00", "40:00:00", "14:00:00")]
 
 
 @pytest.mark.parametrize(
@@ -106,14 +106,15 @@ def test_so_it_has_in_a_rule_and_in_what_postgresql_lacks(connected, legacy):
     [
         ("spring + (closed - opened)", "2024-03-11 08:00:00"),
         ("v * 2 + spring", "2024-03-13 04:00:00"),
-        ("spring - -v", "2024-03-11 08:00:00"),
+        ("spring - v * -1", "2024-03-11 08:00:00"),
         ("spring + (winter - spring) / 2", "2024-07-21 00:00:00"),
-        # Here PostgreSQL misses the end by an hour. DuckDB gives all of these.
+        # Here PostgreSQL is off by an hour. DuckDB gives all of these.
         ("spring + (summer - spring)", "2024-07-01 12:00:00"),
+        ("sunday - (sunday - spring)", "2024-03-09 12:00:00"),
     ],
 )
 def test_the_days_of_a_duration_are_added_on_a_zones_clock(connected, legacy, item, wanted):
-    days = {"spring": "03-09", "summer": "07-01", "winter": "12-01"}
+    days = {"spring": "03-09", "sunday": "03-10", "summer": "07-01", "winter": "12-01"}
     times = [f"TIMESTAMP '2024-{day} 12:00' AT TIME ZONE 'America/New_York' AS {name}" for name, day in days.items()]
     written = f"({item})::timestamp::text"
     state = {"rules": {"start": f"SELECT 1 AS rule_id, '{written} = ''{wanted}''' AS predicate, 1 AS weight"}}
@@ -260,7 +261,9 @@ def test_a_constant_beside_uuids_is_one_without_its_hyphens_too(agrees):
 
 @pytest.mark.parametrize("learnt", ["policy", "policy::text"])
 def test_a_model_finds_a_char_among_its_categories(connected, database, legacy, learnt):
-    frame = pd.DataFrame(database.query(f"SELECT {learnt} FROM legacy ORDER BY id"), columns=["policy"], dtype="category")
+    frame = pd.DataFrame(
+        database.query(f"SELECT {learnt} FROM legacy ORDER BY id"), columns=["policy"], dtype="category"
+    )
     options = {"min_data_in_leaf": 1, "min_data_in_bin": 1, "num_threads": 1, "verbose": -1}
     model = lightgbm.train(options, lightgbm.Dataset(frame, [1, 2, 4, 8], params=options), 5)
     model.save_model(connected.root / "m.txt")

@@ -102,6 +102,30 @@ fn so_does_a_column_whose_making_counts() {
 }
 
 #[test]
+fn and_a_duration_whose_days_were_lost() {
+    let steps = |item| {
+        format!(
+            "state: {{rules: {{start: \"SELECT 1 AS rule_id, 'id > 1' AS predicate, 1 AS weight\"}}}}\nsteps:\n  \
+            a: SELECT id, (closed - opened) * 2 AS v, opened AT TIME ZONE 'Europe/Oslo' AS z, tz FROM t\n  \
+            b: SELECT {item} AS x FROM a"
+        )
+    };
+    for item in [
+        "[v][1]::text",
+        "greatest(v, z - z)::text",
+        "array_agg(v ORDER BY id)[1]::text",
+        "arg_max(v, id)::text",
+        "z + v",
+    ] {
+        assert_eq!([3, 4].map(|edition| goes_on(edition, &steps(item))), [false, true], "{item}");
+    }
+    for item in ["[v][1]", "greatest(v, z - z)", "tz + v", "rule_score(rules)"] {
+        assert!(goes_on(1, &steps(item)), "{item}");
+    }
+    assert!(goes_on(3, &steps("CAST(max(v) AS TEXT)")));
+}
+
+#[test]
 fn what_is_not_listed_counts_as_changed() {
     let step = selecting("with_metadata(s, 'a', 'b')");
     assert_eq!([EDITION - 1, EDITION].map(|edition| goes_on(edition, &step)), [false, true]);

@@ -116,7 +116,8 @@ impl Days<'_> {
                 if !self.is_computed(duration) {
                     return has_changed;
                 }
-                *expr = moved(cast(Expr::clone(time), &expr.data_type), *operator, self.as_interval(duration));
+                let (time, interval) = (cast(Expr::clone(time), &expr.data_type), self.as_interval(duration));
+                expr.kind = ExprKind::Binary(*operator, time.into(), interval.into());
             }
             ExprKind::Rules(call) => return has_changed | self.tell_rules(call),
             _ => return has_changed,
@@ -196,20 +197,15 @@ fn candidates(value: &Expr) -> &[Expr] {
 /// The interval between two times on a clock, if the duration is that.
 ///
 /// If the clocks change between them, PostgreSQL and DuckDB split it differently. It then has no days, so that
-/// `start + (end - start)` is always the end.
+/// `start + (end - start)` is always the end, and `end - (end - start)` the start.
 fn difference(duration: &Expr) -> Option<Expr> {
     let ExprKind::Binary(Operator::Minus, end, start) = &duration.kind else { return None };
     let has_days = match &start.data_type {
         DataType::Timestamp(_, None) => boolean(true),
         zoned if has_local_zone(zoned) => {
-            let interval = kernels::durations_as_intervals().apply(vec![duration.clone()]);
-            test(moved(Expr::clone(start), Operator::Plus, interval), Operator::Eq, cast(Expr::clone(end), zoned))
+            kernels::is_same_on_clock().apply(vec![cast(Expr::clone(end), zoned), Expr::clone(start)])
         }
         _ => return None,
     };
     Some(kernels::durations_with_days_if().apply(vec![duration.clone(), has_days]))
-}
-
-fn moved(time: Expr, operator: Operator, interval: Expr) -> Expr {
-    Expr { data_type: time.data_type.clone(), kind: ExprKind::Binary(operator, time.into(), interval.into()) }
 }

@@ -30,7 +30,7 @@ pub use spellings::{spelt_like, with_separators};
 pub use texts::{AS_CHAR, as_char, as_label, as_plain_text, has_own_text, padded, to_text, to_text_inside};
 pub use times::{
     INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, durations_with_days_if,
-    intervals_inside, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
+    intervals_inside, is_same_on_clock, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
 };
 
 use crate::{algebra::expr::constant_of, types::type_name};

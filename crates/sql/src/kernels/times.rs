@@ -4,13 +4,18 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, IntervalMonthDayNanoArray},
-    compute::{cast, try_binary},
+    compute::{
+        and, cast,
+        kernels::{cmp::eq, numeric::sub},
+        try_binary,
+    },
     datatypes::{
         DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
     },
     error::ArrowError,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY, SECONDS_IN_DAY},
 };
+use baton_types::add_intervals;
 use datafusion_common::Result;
 
 use super::Kernel;
@@ -84,6 +89,16 @@ pub fn intervals_inside(lists: &DataType, has_days: bool) -> Kernel {
 fn without_days(split: IntervalMonthDayNano) -> IntervalMonthDayNano {
     let length = i128::from(split.days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(split.nanoseconds);
     length.try_into().map_or(split, |length| IntervalMonthDayNano::new(0, 0, length))
+}
+
+/// Whether the difference of two times with a zone leads from each to the other, if its days are added on the clock.
+pub fn is_same_on_clock() -> Kernel {
+    Kernel::new("is_same_on_clock", Some(DataType::Boolean), |times| {
+        let (end, start) = (&times[0], &times[1]);
+        let split: ArrayRef = Arc::new(intervals(&sub(end, start)?)?);
+        let (forth, back) = (add_intervals(start, &split, false)?, add_intervals(end, &split, true)?);
+        Ok(Arc::new(and(&eq(&forth, end)?, &eq(&back, start)?)?))
+    })
 }
 
 pub fn days_of_intervals() -> Kernel {
