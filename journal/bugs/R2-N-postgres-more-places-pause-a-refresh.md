@@ -12,6 +12,9 @@
 compared. Otherwise the run pauses, as in a42355aa. [Spare places](R2-A22-a-numerics-type-followed-its-values.md) gave wrong
 answers. A view that casts the column avoids it.
 
+Nothing else is open to one run. All versions of an output have one type, which readers and delivered tables have already taken. To round 12.125 changes an amount, and
+so does a `DOUBLE`. So the run can only stop, and a new run gets the new type.
+
 **Test.** `tests/lake/test_postgres_values.py::test_more_places_are_taken_if_no_output_or_text_shows_them`. Expected to fail:
 `tests/lake/test_postgres_values.py::test_a_refresh_may_bring_more_places`.
 

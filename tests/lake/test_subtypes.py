@@ -266,7 +266,7 @@ def test_a_model_finds_a_char_among_its_categories(connected, database, legacy, 
     )
     options = {"min_data_in_leaf": 1, "min_data_in_bin": 1, "num_threads": 1, "verbose": -1}
     model = lightgbm.train(options, lightgbm.Dataset(frame, [1, 2, 4, 8], params=options), 5)
-    model.save_model(connected.root / "m.txt")
+    model.save_model(connected.folder / "data/m.txt")
     scores = rows(connected.cluster, *legacy("SELECT id, predict(m, policy) AS p FROM t", models={"m": "m.txt"}))
     assert [score for _, score in scores] == pytest.approx(list(model.predict(frame)))
 
