@@ -20,7 +20,8 @@ There `test_a_computed_duration_keeps_its_hours_as_state` is expected to fail, a
 **Cost.** A query that counted on the truncation needs a `floor` around its quotient. A run of an earlier release that has either is paused.
 
 **Left.** A duration has only its length in state, a carried table, a struct or a map, and after `sum`, a quantile, an aggregate with `DISTINCT`, or a function that sorts or searches a list.
-It is split into whole days and the rest. The integers of state and carried tables are [plain ones](R2-N-sql-subtypes-broke-sound-workflows.md).
+It is split into whole days and the rest. A list of durations that is cast to one of intervals has only hours. Nothing has been tried for these, but for state.
+The integers of state and carried tables are [plain ones](R2-N-sql-subtypes-broke-sound-workflows.md).
 
 For state, each way out breaks a workflow that follows the manual:
 

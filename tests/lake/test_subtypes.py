@@ -108,6 +108,7 @@ def test_so_it_has_in_a_rule_and_in_what_postgresql_lacks(connected, legacy):
         ("v * 2 + spring", "2024-03-13 04:00:00"),
         ("spring - v * -1", "2024-03-11 08:00:00"),
         ("spring + (winter - spring) / 2", "2024-07-21 00:00:00"),
+        ("spring + (far - spring)", "2200-01-01 12:00:00"),
         # Here PostgreSQL is off by an hour. DuckDB gives all of these.
         ("spring + (summer - spring)", "2024-07-01 12:00:00"),
         ("sunday - (sunday - spring)", "2024-03-09 12:00:00"),
@@ -116,6 +117,7 @@ def test_so_it_has_in_a_rule_and_in_what_postgresql_lacks(connected, legacy):
 def test_the_days_of_a_duration_are_added_on_a_zones_clock(connected, legacy, item, wanted):
     days = {"spring": "03-09", "sunday": "03-10", "summer": "07-01", "winter": "12-01"}
     times = [f"TIMESTAMP '2024-{day} 12:00' AT TIME ZONE 'America/New_York' AS {name}" for name, day in days.items()]
+    times.append("TIMESTAMP '2200-01-01 12:00' AT TIME ZONE 'America/New_York' AS far")
     written = f"({item})::timestamp::text"
     state = {"rules": {"start": f"SELECT 1 AS rule_id, '{written} = ''{wanted}''' AS predicate, 1 AS weight"}}
     query = f"""SELECT {written} AS moved, rule_score(rules) AS score

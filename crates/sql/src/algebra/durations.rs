@@ -203,7 +203,7 @@ fn difference(duration: &Expr) -> Option<Expr> {
     let has_days = match &start.data_type {
         DataType::Timestamp(_, None) => boolean(true),
         zoned if has_local_zone(zoned) => {
-            kernels::is_same_on_clock().apply(vec![cast(Expr::clone(end), zoned), Expr::clone(start)])
+            kernels::is_same_on_clock(zoned.clone()).apply(vec![Expr::clone(end), Expr::clone(start)])
         }
         _ => return None,
     };

@@ -111,8 +111,7 @@ pub fn admit_expr(edition: Edition, expr: &Expr) -> Result<(), Changed> {
 
 /// A rule's predicate.
 pub fn admit_condition(edition: Edition, condition: &Expr) -> Result<(), Changed> {
-    let takes_days = condition.any(&|part| is_call(part, &["with_days"]) || is_list_of_intervals(part));
-    edition.admit(if takes_days { 4 } else { 0 }, "the days of a computed duration")?;
+    edition.admit(if takes_days(condition) { 4 } else { 0 }, "the days of a computed duration")?;
     admit_expr(edition, condition)
 }
 
@@ -132,8 +131,15 @@ fn changed_in_edition_4(expr: &Expr) -> Option<&'static str> {
             .is_some_and(|it| it.data_type == INTERVAL && is_split(it))
             .then_some("an aggregate of computed durations"),
         _ if is_list_of_intervals(expr) => is_split(expr).then_some("a list of computed durations"),
-        _ => is_call(expr, &["clock_days"]).then_some("a duration beside a timestamp with a zone"),
+        ExprKind::Binary(_, _, interval) if has_local_zone(&expr.data_type) => {
+            takes_days(interval).then_some("a duration that is added to a timestamp with a zone")
+        }
+        _ => None,
     }
+}
+
+fn takes_days(expr: &Expr) -> bool {
+    expr.any(&|part| is_call(part, &["with_days", "clock_days"]) || is_list_of_intervals(part))
 }
 
 fn is_list_of_intervals(value: &Expr) -> bool {

@@ -92,9 +92,10 @@ fn without_days(split: IntervalMonthDayNano) -> IntervalMonthDayNano {
 }
 
 /// Whether the difference of two times with a zone leads from each to the other, if its days are added on the clock.
-pub fn is_same_on_clock() -> Kernel {
-    Kernel::new("is_same_on_clock", Some(DataType::Boolean), |times| {
-        let (end, start) = (&times[0], &times[1]);
+pub fn is_same_on_clock(zoned: DataType) -> Kernel {
+    Kernel::new(format!("is_same_on_clock[{zoned}]"), Some(DataType::Boolean), move |times| {
+        // A function gets a time in the far future with a fixed offset.
+        let (end, start) = (&cast(&times[0], &zoned)?, &cast(&times[1], &zoned)?);
         let split: ArrayRef = Arc::new(intervals(&sub(end, start)?)?);
         let (forth, back) = (add_intervals(start, &split, false)?, add_intervals(end, &split, true)?);
         Ok(Arc::new(and(&eq(&forth, end)?, &eq(&back, start)?)?))
