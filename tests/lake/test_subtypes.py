@@ -97,7 +97,8 @@ def test_so_it_has_in_a_rule_and_in_what_postgresql_lacks(connected, legacy):
     predicates = "(1, 'extract(hour FROM v) = 40', 1), (2, 'extract(hour FROM vs[1]) = 40', 2)"
     state = {"rules": {"start": f"SELECT * FROM (VALUES {predicates}) v(rule_id, predicate, weight)"}}
     query = """SELECT sum(rule_score(rules)) AS score, arg_min(v, id)::text AS a, arg_min(v, policy)::text AS b,
-        min(array_to_string(vs, ',')) AS c FROM (SELECT *, [v] AS vs FROM (SELECT *, (closed - opened) * 2 AS v FROM t))"""
+        min(array_to_string(vs, ',')) AS c
+        FROM (SELECT *, [v] AS vs FROM (SELECT *, (closed - opened) * 2 AS v FROM t))"""
     assert rows(connected.cluster, *legacy(query, state=state)) == [(6, "40:00:00", "40:00:00", "14:00:00")]
 
 
@@ -141,7 +142,8 @@ def test_the_days_of_a_duration_are_added_on_a_zones_clock(connected, legacy, it
         "SELECT CASE exported WHEN hold THEN 1 WHEN ' ' THEN 2 END AS a, exported BETWEEN ' ' AND hold AS b FROM t",
         r"SELECT id, c ~ '^P\d+' AS a, c ~ '1.*' AS b, c SIMILAR TO '(P1|no)%|P3%' AS d"
         " FROM (SELECT id, coalesce(policy, 'none') AS c FROM t) u",
-        "SELECT id, CASE 'P1 ' WHEN policy THEN 1 WHEN note THEN 2 END AS a, CASE 'P1' WHEN policy THEN 1 END AS b FROM t",
+        "SELECT id, CASE 'P1 ' WHEN policy THEN 1 WHEN note THEN 2 END AS a FROM t",
+        "SELECT id, CASE 'P1' WHEN policy THEN 1 END AS b FROM t",
         "SELECT id, (SELECT count(*) FROM t WHERE hold IN (a.note, 'x')) AS n FROM t a",
         "SELECT id, (SELECT count(*) FROM t WHERE exported IN (a.hold, a.policy, hold)) AS n FROM t a",
         "SELECT id, (SELECT ' ' IN (a.note, a.hold)) AS b, (SELECT 'P1  ' IN (a.hold, a.note, NULL)) AS c FROM t a",
@@ -266,8 +268,8 @@ def test_a_model_finds_a_char_among_its_categories(connected, database, legacy, 
     frame = pd.DataFrame(
         database.query(f"SELECT {learnt} FROM legacy ORDER BY id"), columns=["policy"], dtype="category"
     )
-    options = {"min_data_in_leaf": 1, "min_data_in_bin": 1, "num_threads": 1, "verbose": -1}
-    model = lightgbm.train(options, lightgbm.Dataset(frame, [1, 2, 4, 8], params=options), 5)
+    options = {"num_threads": 1, "verbose": -1}
+    model = lightgbm.train(options, lightgbm.Dataset(pd.concat([frame] * 200), [1, 2, 4, 8] * 200), 5)
     model.save_model(connected.folder / "data/m.txt")
     scores = rows(connected.cluster, *legacy("SELECT id, predict(m, policy) AS p FROM t", models={"m": "m.txt"}))
     assert [score for _, score in scores] == pytest.approx(list(model.predict(frame)))
