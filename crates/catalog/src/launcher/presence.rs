@@ -22,11 +22,28 @@ impl Presence {
         self.refuses_writes.load(Relaxed) || self.at_disk_since.lock().is_some_and(|it| it.elapsed() > STALLED_AFTER)
     }
 
-    /// Does `work` on the disk that the launcher waits for.
+    /// Does `work` on the disk that the launcher waits for. It stops waiting if etcd ends, so this may outlast the start of the next.
     pub fn attend<T>(&self, work: impl FnOnce() -> T) -> T {
-        *self.at_disk_since.lock() = Some(Instant::now());
+        let began = Instant::now();
+        *self.at_disk_since.lock() = Some(began);
         let outcome = work();
-        *self.at_disk_since.lock() = None;
+        self.at_disk_since.lock().take_if(|since| *since == began);
         outcome
     }
+}
+
+#[test]
+fn the_end_of_abandoned_work_does_not_hide_the_next() {
+    let (presence, [has_begun, may_end]) = (Presence::default(), [2, 2].map(std::sync::Barrier::new));
+    std::thread::scope(|scope| {
+        let abandoned = scope.spawn(|| presence.attend(|| (has_begun.wait(), may_end.wait())));
+        has_begun.wait();
+        std::thread::sleep(Duration::from_millis(20));
+        presence.attend(|| {
+            may_end.wait();
+            abandoned.join().unwrap();
+            assert!(presence.at_disk_since.lock().is_some());
+        });
+    });
+    assert!(presence.at_disk_since.lock().is_none());
 }
