@@ -110,9 +110,6 @@ def test_a_drain_right_after_two_of_five_have_died_ends(tmp_path):
         run.finish()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-drains-two-dead-of-five-hold-a-drain.md"
-)
 def test_those_two_can_return_although_one_of_the_last_two_has_died(tmp_path):
     with Fleet(tmp_path, 5, members=1, threads=1) as fleet:
         asked, fourth, leaver, *dead = fleet.workers
@@ -120,7 +117,24 @@ def test_those_two_can_return_although_one_of_the_last_two_has_died(tmp_path):
         baton("drain", leaver.name, "--cluster", asked.address)
         kill([leaver, fourth])
         start(dead)
-        submit_copies(fleet, 1)
+        fleet.wait_for_phase(submit_copies(fleet, 1), "finished")
+
+
+def test_a_drain_that_leaves_two_of_three_up_leaves_a_fleet_of_three(tmp_path):
+    with Fleet(tmp_path, 4, members=1, threads=1) as fleet:
+        asked, _, leaver, dead = fleet.workers
+        dead.kill()
+        wait_for("it to be struck off", lambda: fleet.logged("no longer counts"), timeout=LONG_SILENCE_S + 90)
+        baton("drain", leaver.name, "--cluster", asked.address)
+        kill([leaver, *fleet.members])
+        start(fleet.members)
+
+        def refusal():
+            return baton("status", "--timeout", 2, "--cluster", asked.address, check=False).stderr
+
+        wait_for("the catalog to wait for the third", lambda: dead.name in refusal())
+        baton("forget", dead.name, "--cluster", asked.address)
+        fleet.wait_for_phase(submit_copies(fleet, 1), "finished")
 
 
 def test_nor_on_a_frozen_one_until_it_wakes(tmp_path):

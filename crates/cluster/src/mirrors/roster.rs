@@ -1,7 +1,7 @@
 //! Who should be mirrors. That follows from the enrolled members alone.
 
 use baton_mirror::Roster;
-use baton_protocol::copies::{Member, wished_spares};
+use baton_protocol::copies::{DURABLE_COPIES, Member, wished_spares};
 use bytes::Bytes;
 
 use crate::fleet::machines;
@@ -15,10 +15,17 @@ pub(crate) fn members<'a>(entries: impl IntoIterator<Item = &'a Bytes>) -> Vec<M
 }
 
 /// There is none of one machine.
-pub(crate) fn wanted(current: Option<&Roster<String>>, mut members: Vec<Member>) -> Option<Roster<String>> {
-    members.retain(|member| !member.has_left());
-    let (workers, wish) = (members.iter().map(|it| (it.machine.clone(), it.name.clone())), wished_spares(&members));
+pub(crate) fn wanted(current: Option<&Roster<String>>, members: Vec<Member>) -> Option<Roster<String>> {
+    let (left, members): (Vec<_>, Vec<_>) = members.into_iter().partition(Member::has_left);
+    let mirror = |it: &Member| (it.machine.clone(), it.name.clone());
+    let (workers, wish) = (members.iter().map(mirror), wished_spares(&members));
     match current {
+        // A roster of two needs both even to take a machine back. So those that were struck off count again, as a dead one
+        // of three does. None can be spare, or the two could not confirm a batch.
+        _ if machines(&members) == DURABLE_COPIES => {
+            let is_away = |it: &&Member| !it.gone && !it.draining && members.iter().all(|up| up.machine != it.machine);
+            Roster::of_all(workers.chain(left.iter().filter(is_away).map(mirror)), Some(0))
+        }
         _ if machines(&members) < MANY_MACHINES => Roster::of_all(workers, wish),
         Some(current) => current.successor(workers, wish),
         None => Roster::new(workers, wish),
