@@ -194,6 +194,10 @@ pub(crate) async fn confirm(root: DataRoot<'_>, source: &Source, own: Listing) -
 /// Has one of the winners of a `vote` that is decided pin its source.
 pub(crate) async fn pin(root: DataRoot<'_>, vote: &Vote<'_>) -> Result<Pinned, InputError> {
     let (source, mut failure) = (&vote.source, None);
+    // A log may grow all the time, and keeps what it had.
+    if vote.tally.is_disputed() && !matches!(source.table, Some(TablePart::Log)) && !vote.still_stands(root).await {
+        return Err(InputError::unsettled(&source.spec.path, CHANGED));
+    }
     for (member, listing) in vote.winners(root) {
         let answer = match member.name == root.inputs.fleet.me.name {
             true => Some(pin_as_voted(root, source, listing).await),

@@ -72,6 +72,11 @@ impl<'a, View: Clone + PartialEq> Tally<'a, View> {
         self.counts.first().filter(|_| self.shortfall() == 0).map(|(view, _)| view)
     }
 
+    /// Whether machines have different views.
+    pub fn is_disputed(&self) -> bool {
+        self.counts.len() > 1
+    }
+
     /// The machines that have given this answer.
     pub fn machines_with(&self, answer: Result<&View, &Lack>) -> Vec<&'a str> {
         self.answers.iter().filter(|(_, given)| given.as_ref() == answer).map(|(machine, _)| *machine).collect()

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use baton_protocol::{Digest, copies::Member};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::timeout;
 
 use crate::{
@@ -57,6 +57,15 @@ impl<'a> Vote<'a> {
     pub fn is_shared(&self, root: DataRoot<'a>) -> bool {
         let winners = self.winners(root);
         !winners.is_empty() && winners.iter().all(|(_, listing)| *listing == self.own.digest)
+    }
+
+    /// Whether all winners still have the listings that they voted with. Only that shows that they had them at one time.
+    pub async fn still_stands(&self, root: DataRoot<'a>) -> bool {
+        let stands = async |(member, voted): (&Member, Digest)| {
+            let answer = root.ask(member, Question::look(vec![self.source.clone()], vec![voted])).await;
+            matches!(answer, Some(Answer::Looked(looks)) if looks.iter().all(|(_, listing)| *listing == voted))
+        };
+        join_all(Vec::from_iter(self.winners(root).into_iter().map(stands))).await.into_iter().all(|stands| stands)
     }
 
     /// Says who is waited for.
