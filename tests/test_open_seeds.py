@@ -8,8 +8,9 @@ from harness import ROOT
 
 SIMULATE = ROOT / "target/release/examples/simulate"
 # The first seeds of those stories.
-HEARD_MEMBER = 3_077_000_000
-UNJOINED_BLANK = 3_080_000_000
+HEARD_MEMBER = 3_078_000_000
+UNJOINED_BLANK = 3_081_000_000
+CANCELLED_FAILURE = 3_102_000_000
 
 
 def play(seed):
@@ -32,3 +33,11 @@ def test_two_machines_take_a_later_batch_once_the_lost_half_is_forgotten():
 
 def test_workers_with_empty_disks_do_not_wait_for_those_that_are_gone():
     play(945477)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-core-a-failed-save-leaves-a-small-file.md"
+)
+def test_a_stream_that_is_cancelled_as_it_fails_leaves_no_file():
+    for seed in range(CANCELLED_FAILURE, CANCELLED_FAILURE + 8):
+        play(seed)

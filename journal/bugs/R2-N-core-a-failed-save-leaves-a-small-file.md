@@ -11,6 +11,7 @@
 **Fix.** The record names it if any machine has, like the error's message. Repair makes the other copies.
 To remove it would not do: repair spreads it, and no holder may judge an irreplaceable file by the record, which names only some of them.
 
-**Test.** `a_failed_run_names_its_last_batches_though_a_disk_has_refused_them`. What is open has none.
+**Test.** `a_failed_run_names_its_last_batches_though_a_disk_has_refused_them`.
+`tests/test_open_seeds.py::test_a_stream_that_is_cancelled_as_it_fails_leaves_no_file` is expected to fail.
 
 **Cost.** Until the repair, one disk's loss can cost the preview of the failed iteration. A file that is left goes when its run is deleted.

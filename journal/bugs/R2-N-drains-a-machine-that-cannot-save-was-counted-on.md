@@ -10,7 +10,8 @@
 
 **Fix.** It counts only those that have just written a file. The refusal names the disk.
 
-**Test.** `tests/faults/test_failing_disks_of_nodes.py::test_a_drain_does_not_count_on_a_full_or_stalled_disk`.
+**Test.** `tests/faults/test_failing_disks_of_nodes.py::test_a_drain_does_not_count_on_a_full_or_stalled_disk`, and
+`a_drain_counts_on_a_disk_that_is_only_slow` in `crates/sim/tests/stories.rs`.
 
 **Cost.** A drain begins a few fsyncs later.
 

@@ -540,3 +540,18 @@ fn a_brief_run_gets_one_machine_that_does_not_drain_and_outlives_it() {
 fn a_coordinator_that_drains_finds_its_successor() {
     check("drain_amid_a_run", 12, ("runs that a drained coordinator handed over", 7));
 }
+
+#[test]
+fn machines_that_are_stale_one_after_the_other_make_no_majority() {
+    check("moving_mount", 60, ("mounts that moved during a submission", 1200));
+}
+
+#[test]
+fn a_drain_counts_on_a_machine_that_has_just_woken() {
+    check("woken_stayer", 30, ("drains that counted on a machine which had just woken", 30));
+}
+
+#[test]
+fn a_drain_counts_on_a_disk_that_is_only_slow() {
+    check("slow_stayer", 200, ("drains that waited for a slow disk", 5));
+}

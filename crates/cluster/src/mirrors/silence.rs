@@ -73,7 +73,7 @@ async fn strike_off(
     overdue: Vec<&Member>,
     unconfirmed: &mut BTreeSet<String>,
 ) -> Result<(), Unavailable> {
-    if !overdue.is_empty() && can_spare(fleet).await {
+    if !overdue.is_empty() && can_spare(fleet, &overdue).await {
         // Only a worker that can have a batch confirmed knows that it is not the one who is cut off.
         enrol(&*fleet.catalog, confirmer, &fleet.me.name).await?;
         for member in overdue {
@@ -95,9 +95,10 @@ async fn strike_off(
 
 /// A worker needs the roster's machines to return, and should find enough even if another has failed by then. One that
 /// drains counts until it is off the roster, which it cannot leave while the rest would need the silent ones.
-async fn can_spare(fleet: &Fleet) -> bool {
+async fn can_spare(fleet: &Fleet, overdue: &[&Member]) -> bool {
     let (members, mut machines) = (fleet.known(), BTreeSet::new());
     let mut members = Vec::from_iter(members.iter().filter(|member| !member.has_left() || member.draining));
+    members.retain(|member| overdue.iter().all(|it| it.name != member.name));
     members.sort_by_cached_key(|member| (fleet.is_suspect(member), member.has_left()));
     for member in members {
         if machines.len() < WANTED_COPIES

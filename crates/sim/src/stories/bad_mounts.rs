@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join;
 use tokio::time::sleep;
 
 use super::start_machines;
@@ -11,8 +12,10 @@ use crate::{
     data::{self, BadMount},
     faults::{Fault, Saboteur},
     office::Office,
+    run::Run,
     scenario::in_time,
-    world::Owner,
+    workflows,
+    world::{Moment, Owner},
 };
 
 const LONGEST_MS: u64 = 20_000;
@@ -48,4 +51,22 @@ pub async fn story(cluster: Arc<Cluster>, seed: u64) {
     }
     office.demand.close();
     in_time(&cluster, "the runs, perhaps with a bad mount lasting", analyst).await;
+}
+
+/// One machine's stale mount is mended amid a submission, just as another's goes stale. So both may vote for the stale files.
+pub async fn amid_a_vote(cluster: Arc<Cluster>, _: u64) {
+    let (world, chance) = (&cluster.world, &cluster.world.chance);
+    start_machines(&cluster, 3).await;
+    let spoil = |node| *world.mounts.lock() = [(cluster.machine(node), data::bad_mount(BadMount::Stale))].into();
+    for number in 0..20 {
+        let run = Run::new(&cluster, format!("run-{number}"), workflows::named("settles"), data::complete(), None);
+        spoil(number % 3);
+        let move_on = async {
+            world.await_moment(Moment::Step, chance.below(150) as u64).await;
+            spoil((number + 1 + chance.below(2)) % 3);
+        };
+        in_time(&cluster, "the submission", join(run.submit(), move_on)).await;
+        in_time(&cluster, "the run", run.follow()).await;
+        world.count("mounts that moved during a submission");
+    }
 }

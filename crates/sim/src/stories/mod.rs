@@ -9,10 +9,12 @@ mod bad_mounts;
 mod blank_workers;
 mod brief_runs;
 mod busy_pair;
+mod cancelled_failure;
 mod cancelled_planning;
 mod congestion;
 mod cut_off_worker;
 mod departed_members;
+mod doubtful_stayers;
 mod drained_coordinator;
 mod endless;
 mod experiments;
@@ -194,6 +196,10 @@ const STORIES: &[(&str, Story)] = &[
     ("drain_amid_a_run", |cluster, seed| drained_coordinator::amid_its_run(cluster, seed).boxed()),
     ("full_disk_restart", |cluster, seed| refusing_disks::through_a_restart(cluster, seed).boxed()),
     ("full_disk_failure", |cluster, seed| refusing_disks::at_a_failure(cluster, seed).boxed()),
+    ("moving_mount", |cluster, seed| bad_mounts::amid_a_vote(cluster, seed).boxed()),
+    ("woken_stayer", |cluster, seed| doubtful_stayers::just_woken(cluster, seed).boxed()),
+    ("slow_stayer", |cluster, seed| doubtful_stayers::with_a_slow_disk(cluster, seed).boxed()),
+    ("cancelled_failure", |cluster, seed| cancelled_failure::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
