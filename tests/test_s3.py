@@ -397,10 +397,7 @@ def test_a_gateways_page_is_not_pinned_as_a_file_of_a_batch(s3, proxy, cluster, 
     assert not faults and len(pq.read_table(tmp_path / "got/sinks/t")) == 2
 
 
-WITH_RANGES = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-s3-a-maintenance-page-failed-a-run.md")
-
-
-@pytest.mark.parametrize("page", ["unmatched_page", pytest.param("part_of_page", marks=WITH_RANGES)])
+@pytest.mark.parametrize("page", ["unmatched_page", "part_of_page"])
 def test_a_gateways_page_does_not_pass_for_a_change_of_a_file(page, s3, proxy, cluster, tmp_path):
     bucket = s3.new_bucket()
     for key in ("t/1/a.csv", "t/1/_SUCCESS", "t/2/a.csv", "t/2/_SUCCESS"):

@@ -1,7 +1,6 @@
 # A gateway's maintenance page failed a run
 
-**State:** fixed, but for a page whose server heeds `Range` and ignores `If-Match`. The review of the fix showed that with a mock. It answers just as a store
-that ignores `If-Match` does for a changed object. The test's case `part_of_page` is expected to fail.
+**State:** fixed.
 
 **Found by:** the independent check of the connectors under faults.
 
@@ -9,8 +8,8 @@ that ignores `If-Match` does for a changed object. The test's case `part_of_page
 
 **Cause.** A web server holds `If-Match` against its own page, and answers 412. Any 412 counted as the store's word.
 
-**Fix.** Only the code `PreconditionFailed` does. Any other 412 is an outage.
+**Fix.** Only the code `PreconditionFailed` does. Any other 412 is an outage. A page whose server ignores `If-Match` looks like a changed object, so an answer with another ETag or size is an outage while a listing still has the pinned object.
 
 **Test.** `tests/test_s3.py::test_a_gateways_page_does_not_pass_for_a_change_of_a_file`.
 
-**Cost.** With a store that left the code out, a run over a changed object would wait, and not fail.
+**Cost.** With a store that left the code out, a run over a changed object would wait, and not fail. Such an answer costs one listing.

@@ -6,7 +6,12 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use object_store::{Error, GetOptions, ObjectStore, aws::AmazonS3, path::Path};
+use object_store::{
+    Error, GetOptions, ObjectStore,
+    aws::AmazonS3,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
 use parking_lot::Mutex;
 
 use super::{
@@ -109,6 +114,16 @@ impl Pin {
         self.retrier.insist(turn, |permit| self.attempt(permit, &range)).await
     }
 
+    /// A gateway's page can pass for another object, but not for a listing.
+    async fn is_listed_unchanged(&self) -> Result<bool> {
+        let options = PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), ..Default::default() };
+        let page = self.store.list_paginated(Some(self.key.as_ref()), options).await;
+        let listed = page.map_err(|error| request_error(&self.path, &error))?.result.objects;
+        Ok(listed
+            .iter()
+            .any(|it| it.location == self.key && it.size == self.bytes && (self.tag.is_none() || it.e_tag == self.tag)))
+    }
+
     async fn attempt(&self, permit: Permit<'_>, range: &Range<u64>) -> Result<Bytes> {
         let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
         let explain = |error| match error {
@@ -141,7 +156,13 @@ impl Pin {
         permit.note_answer();
         // Not every store heeds `If-Match`.
         if (self.tag.is_some() && answer.meta.e_tag != self.tag) || answer.meta.size != self.bytes {
-            return Err(overwritten());
+            return Err(match self.is_listed_unchanged().await {
+                Ok(true) => {
+                    InputError::unsettled(&self.path, "the answer is not of that object; a gateway may have sent it")
+                }
+                Err(outage @ InputError::Io { .. }) => outage,
+                _ => overwritten(),
+            });
         }
         match answer.bytes().await.map_err(explain)? {
             bytes if bytes.len() as u64 == range.end - range.start => Ok(bytes),
