@@ -117,18 +117,47 @@ def test_files_that_differ_from_their_folders_fail_no_upgraded_run(tmp_path, ear
         return write(tmp_path / kind, found, sql, inputs=kinds[kind] | ticks, loop={"iterations": 2})
 
     with fleet_of(earlier, tmp_path) as fleet:
-        fixed, *others = runs = [fleet.submit(*feed(kind, 1)) for kind in kinds]
+        runs = [fleet.submit(*feed(kind, 1)) for kind in kinds]
         for run in runs:
             fleet.wait_for_version(run, 1)
         upgrade(fleet, fleet.workers)
         for kind in kinds:
             feed(kind, 2)
-        assert rows_of(fleet, fixed) == [(datetime(2024, 1, 15),)] * 2
-        for run in others:
-            assert fleet.wait_for_pause(run, "`t")["saved_version"] == 1
+        for run in runs:
+            assert fleet.wait_for_pause(run, "other values in `day`")["saved_version"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-folder-shadowed-its-files-column.md")
+def test_only_one_that_goes_by_such_a_column_is_paused(tmp_path, earlier):
+    kinds = {
+        "pruned": ("SELECT id FROM t, ticks WHERE band > 120", {"band": [149]}),
+        "copied": ("SELECT band FROM t, ticks", {"band": [149]}),
+        "unread": ("SELECT min(id) AS n FROM t, ticks", {"band": [149]}),
+        "agreeing": ("SELECT id FROM t, ticks WHERE band < 120", {"band": [100]}),
+        "lacking": ("SELECT id FROM t, ticks WHERE band < 120", {}),
+    }
+
+    def feed(kind, version):
+        sql, own = kinds[kind]
+        found = {f"{version}/a.csv": "k\n1\n", f"{version}/_SUCCESS": ""}
+        if version == 1:
+            found["t/band=100/a.parquet"] = pa.table({"id": [1]} | own)
+            found["t/band=200/a.parquet"] = pa.table({"id": [2]} | dict.fromkeys(own, (200,)))
+        return write(tmp_path / kind, found, sql, inputs={"t": "t/", "ticks": "{iteration}/"}, loop={"iterations": 2})
+
+    with fleet_of(earlier, tmp_path) as fleet:
+        runs = [fleet.submit(*feed(kind, 1)) for kind in kinds]
+        for run in runs:
+            fleet.wait_for_version(run, 1)
+        (tmp_path / "copied/data/t/band=100/a.parquet").unlink()
+        upgrade(fleet, fleet.workers)
+        for kind in kinds:
+            feed(kind, 2)
+        for run in runs[:2]:
+            assert fleet.wait_for_pause(run, "other values in `band`")["saved_version"] == 1
+        for run in runs[2:]:
+            assert rows_of(fleet, run) == [(1,)] * 2
+
+
 def test_a_fork_that_begins_to_read_such_a_column_is_refused(tmp_path, earlier):
     found = {"t/day=2024-01/a.parquet": pa.table({"id": [1], "day": [date(2024, 1, 15)]})}
     workflow, data = write(tmp_path / "run", found, "SELECT id FROM t", inputs={"t": "t/"}, loop={"iterations": 2})
@@ -136,4 +165,5 @@ def test_a_fork_that_begins_to_read_such_a_column_is_refused(tmp_path, earlier):
         fleet.wait_for_phase(run := fleet.submit(workflow, data), "finished")
         upgrade(fleet, fleet.workers)
         workflow.write_text(workflow.read_text().replace("SELECT id", "SELECT day"))
-        assert fleet.command("fork", run, "--at", 1, "--file", workflow, check=False).returncode
+        refused = fleet.command("fork", run, "--at", 1, "--file", workflow, check=False)
+        assert refused.returncode and "other values in `day`" in refused.output

@@ -122,9 +122,11 @@ def test_a_fork_may_not_begin_to_read_it(readers, tmp_path):
     assert REFUSAL in readers.command("fork", run, "--at", 1, "--file", workflow, check=False).output
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-folder-shadowed-its-files-column.md")
-def test_an_interval_agrees_with_duckdbs_folder(readers, tmp_path):
+@pytest.mark.parametrize("interval", ["00:01:30", "00:00:00", "3 days", "1 year 2 months 1 day 100:00:00.25"])
+def test_an_interval_agrees_with_duckdbs_folder(interval, readers, tmp_path):
     workflow, data = write(tmp_path, {}, "SELECT id, x FROM t", FOLDER)
     options = "FORMAT parquet, PARTITION_BY x, WRITE_PARTITION_COLUMNS"
-    duckdb.execute(f"COPY (SELECT 1 AS id, INTERVAL 90 SECOND AS x) TO '{data}/t' ({options})")
-    assert rows(readers, workflow, data) == [(1, "00:01:30")]
+    duckdb.execute(f"COPY (SELECT 1 AS id, INTERVAL '{interval}' AS x) TO '{data}/t' ({options})")
+    assert rows(readers, workflow, data) == [(1, interval)]
+    next((data / "t").iterdir()).rename(data / "t/x=00:01:31")
+    assert REFUSAL in refusal(workflow, data)

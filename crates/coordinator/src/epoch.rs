@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
-use baton_submission::{Definition, EDITION, Submission};
+use baton_submission::{Definition, EDITION, NoPlan, Submission};
 use futures::{
     TryStreamExt,
     future::{join, try_join_all},
@@ -168,6 +168,15 @@ impl Coordinating<'_> {
         let (executor, holdings) = self.start_worker_group(start).await?;
         let halt = |cause: String| Outcome::RetryableFailure(self.rank, RetryableFailure::Halted(cause));
         submission.check_continuation(&executor.plan.graph, &head).map_err(|cause| halt(cause.to_string()))?;
+        if replay.is_none() {
+            let (root, copies) = (executor.data_root(), (&service.store, &record.run));
+            submission.check_partitions(root, copies, &executor.plan.graph, head.version).await.map_err(|error| {
+                match error.is_transient() {
+                    true => Outcome::RetryableFailure(self.rank, RetryableFailure::Unreadable(error.summary())),
+                    false => halt(NoPlan::OtherRelease(error.summary()).to_string()),
+                }
+            })?;
+        }
         let start_time = began.elapsed();
         let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
         let work =

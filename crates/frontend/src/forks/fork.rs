@@ -44,6 +44,7 @@ impl Worker {
         let graph = child.graph.clone();
         let (submission, summary, _) = &mut child.checked;
         summary.destinations.retain(|_| fork.deliver);
+        self.check_partitions(&parent, submission, &graph, fork.version).await?;
         let mut given = Vec::new();
         for (name, rows) in &fork.state {
             given.push(self.while_it_fits(submission.state_rows(&parts.plans, self.turn(), (name, rows))).await??);

@@ -64,6 +64,7 @@ impl Worker {
             let graph = child.graph.clone();
             let checkpoint = checkpoint(graph.clone()).await?;
             parent.check_checkpoint(&graph, &checkpoint.head)?;
+            self.check_partitions(parent, &child.checked.0, &graph, base).await?;
             let (mut record, mut submission) = self.inherit(parent, child, (&entry, Quote::default())).await?;
             record.facts.request = digest;
             if base > 0 {

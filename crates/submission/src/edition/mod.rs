@@ -4,6 +4,7 @@
 //! ([`Edition`]) and its `inputs` are known to mean what they did then.
 
 mod inputs;
+mod partitions;
 
 use baton_columns::ipc;
 use baton_plan::{Graph, Relation};

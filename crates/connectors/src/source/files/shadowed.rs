@@ -15,14 +15,17 @@ use parquet::file::metadata::ParquetStatisticsPolicy;
 
 use super::names;
 use crate::{
-    BATCH_ROWS, File, InputError, InputSpec,
+    BATCH_ROWS, File, InputCopy, InputError, InputSpec, Snapshot,
     error::Result,
     file::Layout,
     format::{self, Opener, parquet::Footer},
-    source::Wanted,
+    source::{self, Wanted},
     split::Piece,
-    store::OpenFile,
+    store::{OpenFile, copy},
 };
+
+/// After so many pinned files, a difference or an outage ends their comparison.
+const FILES_AT_ONCE: usize = 64;
 
 /// For each of the `stored` columns that is shadowed, the first of the `files` in which it is.
 pub(super) fn survey(
@@ -48,6 +51,50 @@ pub(super) fn check(file: &File, open: &Arc<OpenFile>, wanted: &Wanted) -> Resul
     found.first().map_or(Ok(()), |column| Err(InputError::Shadowed { path: file.path.clone(), column: column.clone() }))
 }
 
+impl Snapshot {
+    /// For `files` that were pinned without a comparison: refuses the first in which one of these `columns` is shadowed.
+    /// A file that is gone, both from the `root` and from the input's `copy`, shows nothing.
+    pub fn compare_partitions(
+        &self,
+        (root, copy): (&str, Option<&Arc<dyn InputCopy>>),
+        spec: &InputSpec,
+        files: &[File],
+        columns: &[String],
+    ) -> Result<()> {
+        let source = source::open(root)?;
+        let (Some(opener), Some(first)) = (source.store().map(Opener::Store), files.first()) else { return Ok(()) };
+        for (level, column) in first.part.partition_columns().enumerate() {
+            let differs = |file: &File| {
+                Folder { file, spec, column, text: file.part.partition[level].1.as_deref() }
+                    .differs_as_pinned(&opener, copy)
+            };
+            let is_in_no_file =
+                || !self.is_optional(column) && matches!(differs(first), Err(InputError::Columns { .. }));
+            if !columns.iter().any(|it| it == column) || asks_for_folders(spec, column) || is_in_no_file() {
+                continue;
+            }
+            for files in files.chunks(FILES_AT_ONCE) {
+                for (file, differs) in files.iter().zip(opener.map(files, 8, differs)) {
+                    match differs {
+                        Ok(true) => {
+                            return Err(InputError::Shadowed { path: file.path.clone(), column: column.into() });
+                        }
+                        // It may have been archived, and the run does not need it.
+                        Err(InputError::Denied { .. }) if file.is_pruned() => {}
+                        Err(error) if error.is_transient() => return Err(error),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn asks_for_folders(spec: &InputSpec, column: &str) -> bool {
+    spec.declared(column) == Some(&DataType::Utf8)
+}
+
 fn find(
     file: &File,
     open: impl FnOnce() -> Result<Arc<OpenFile>>,
@@ -55,9 +102,8 @@ fn find(
     counts: impl Fn(&str) -> bool,
 ) -> Result<Vec<String>> {
     let folders = file.part.partition.iter().map(|(column, text)| Folder { file, spec, column, text: text.as_deref() });
-    let folders = Vec::from_iter(
-        folders.filter(|folder| counts(folder.column) && spec.declared(folder.column) != Some(&DataType::Utf8)),
-    );
+    let folders =
+        Vec::from_iter(folders.filter(|folder| counts(folder.column) && !asks_for_folders(spec, folder.column)));
     let mut found = Vec::new();
     if !folders.is_empty() {
         let open = open()?;
@@ -83,12 +129,32 @@ struct Folder<'a> {
 }
 
 impl Folder<'_> {
+    fn differs_as_pinned(&self, opener: &Opener, copy: Option<&Arc<dyn InputCopy>>) -> Result<bool> {
+        let open = match copy.filter(|_| !self.file.is_pruned()) {
+            Some(copy) => copy::open(copy, self.file).map(Arc::new),
+            None => opener.open(self.file),
+        };
+        match open.and_then(|open| self.differs(&open)) {
+            // In a folder, no pin covers a pruned file or a column that was left out. The file's size must do for those.
+            Err(error)
+                if !opener.is_remote() && (self.file.is_pruned() || error == InputError::left_out(&self.file.path)) =>
+            {
+                let mut file = self.file.clone();
+                file.forget_pin();
+                self.differs(&opener.open(&file)?)
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Whether the file has another value. A NULL is none.
     fn differs(&self, open: &Arc<OpenFile>) -> Result<bool> {
         let mut stored = DataType::Utf8;
         if let Layout::RowGroups { .. } = self.file.layout {
             let footer = Footer::read_keeping(open, ParquetStatisticsPolicy::KeepAll)?;
-            let Some((position, field)) = footer.schema.column_with_name(self.column) else { return Ok(false) };
+            let Some((position, field)) = footer.schema.column_with_name(self.column) else {
+                return Err(InputError::columns(&open.path, format!("it lacks `{}`", self.column)));
+            };
             stored = field.data_type().clone();
             if stored.is_nested() {
                 return Ok(footer.rows > 0);
@@ -151,7 +217,8 @@ impl Folder<'_> {
 
     /// Arrow also takes `20260101` for a date, and a time without an offset for one in the column's zone.
     fn parse(&self, text: &str, data_type: &DataType) -> Option<ArrayRef> {
-        let field = Field::new(self.column, data_type.clone(), true);
+        let in_words = matches!(data_type, DataType::Interval(_)).then(|| clock_in_words(text)).flatten();
+        let (field, text) = (Field::new(self.column, data_type.clone(), true), in_words.as_deref().unwrap_or(text));
         let value = format::parse_text(text, &field, &self.declaring(data_type));
         let value = cast(&value.unwrap_or_else(|| Arc::new(StringArray::from(vec![text]))), data_type).ok()?;
         (value.logical_null_count() == 0).then_some(value)
@@ -161,4 +228,10 @@ impl Folder<'_> {
         let columns = vec![DeclaredColumn { name: self.column.into(), data_type: data_type.clone() }];
         InputSpec { columns, csv: self.spec.csv.clone(), ..InputSpec::default() }
     }
+}
+
+/// DuckDB ends an interval as in `2 days 00:01:30`, and Arrow wants a unit after each number.
+fn clock_in_words(interval: &str) -> Option<String> {
+    let [hours, minutes, seconds] = Vec::from_iter(interval.split(':'))[..] else { return None };
+    Some(format!("{hours} hours {minutes} minutes {seconds} seconds"))
 }
