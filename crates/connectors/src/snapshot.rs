@@ -346,6 +346,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
             &survey.decimal_signs,
             &survey.habits,
             &survey.shadowed,
+            survey.progress,
         ),
         mapping: mapping.into(),
         table,

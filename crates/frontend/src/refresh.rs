@@ -184,6 +184,9 @@ fn check_format(input: &str, old: &Snapshot, new: &Snapshot) -> Result<(), Refus
         [Some(was), is] if is != Some(was) => Err(Refusal::Invalid(format!(
             "`{input}` has lost its {was} log. If that is to stay so, fork the run with `--refresh {input}`"
         ))),
+        _ if new.is_behind(old) => Err(Refusal::Invalid(format!(
+            "`{input}` has lost commits that the run has read. If that is to stay so, fork the run with `--refresh {input}`"
+        ))),
         _ => Ok(()),
     }
 }

@@ -12,6 +12,7 @@ use super::csv::{Signs, parse_text};
 use crate::{
     File, InputError, InputSpec, Snapshot,
     file::{Layout, fingerprint},
+    source::table::Progress,
 };
 
 impl Snapshot {
@@ -28,6 +29,19 @@ impl Snapshot {
     /// By column, a file that has other values in it than its partition's folder gives.
     pub fn shadowed(&self) -> BTreeMap<String, String> {
         self.notes(SHADOWED)
+    }
+
+    /// Whether it is of the same table as an `earlier` one, from a log that lacks some of the commits which that has seen.
+    pub fn is_behind(&self, earlier: &Self) -> bool {
+        self.table.as_ref().zip(earlier.table.as_ref()).is_some_and(|(own, old)| match &*own.format {
+            _ if own.id != old.id || own.version == old.version => false,
+            "delta" => own.version < old.version,
+            _ => self.progress().zip(earlier.progress()).is_some_and(|(own, old)| own < old),
+        })
+    }
+
+    fn progress(&self) -> Option<Progress> {
+        self.notes(PROGRESS).into_values().next()
     }
 
     fn notes<T: DeserializeOwned>(&self, prefix: &str) -> BTreeMap<String, T> {
@@ -94,7 +108,7 @@ impl Snapshot {
         if fields[..] != self.schema.fields()[..] {
             self.lineage = fingerprint((self.lineage, &fields));
         }
-        self.schema = with_notes(fields, &stored, &habits, &self.shadowed());
+        self.schema = with_notes(fields, &stored, &habits, &self.shadowed(), self.progress());
         // It has no fingerprint until its files are pinned.
         let files = std::mem::take(&mut self.files);
         Ok(if self.fingerprint == 0 { Self { files, ..self } } else { self.with_files(files) })
@@ -105,17 +119,21 @@ impl Snapshot {
 const SIGNS: &str = "decimal signs of ";
 const HABIT: &str = "habit of ";
 const SHADOWED: &str = "shadowed values of ";
+/// A whole key.
+const PROGRESS: &str = "progress of the log";
 
 pub(crate) fn with_notes(
     fields: Vec<FieldRef>,
     signs: &BTreeMap<String, u8>,
     habits: &BTreeMap<String, Habit>,
     shadowed: &BTreeMap<String, String>,
+    progress: Option<Progress>,
 ) -> SchemaRef {
     fn noted<T: Serialize>(prefix: &str, notes: &BTreeMap<String, T>) -> impl Iterator<Item = (String, String)> {
         notes.iter().map(move |(column, note)| (format!("{prefix}{column}"), json!(note).to_string()))
     }
     let metadata = noted(SIGNS, signs).chain(noted(HABIT, habits)).chain(noted(SHADOWED, shadowed));
+    let metadata = metadata.chain(progress.map(|it| (PROGRESS.into(), json!(it).to_string())));
     Arc::new(Schema::new_with_metadata(fields, metadata.collect::<std::collections::HashMap<_, _>>()))
 }
 

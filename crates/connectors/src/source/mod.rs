@@ -71,6 +71,7 @@ pub(crate) struct Survey {
     pub shadowed: std::collections::BTreeMap<String, String>,
     pub mapping: ColumnMapping,
     pub table: Option<TableVersion>,
+    pub progress: Option<table::Progress>,
     pub model: Option<std::sync::Arc<baton_models::Forest>>,
 }
 
@@ -91,6 +92,7 @@ impl Survey {
             shadowed,
             mapping,
             table,
+            progress: None,
             model,
         }
     }

@@ -134,7 +134,7 @@ fn manifest(request: &Request, engine: &TableFiles) -> Result<Replayed, Error> {
     let id = configuration.metadata().id().chars().take(64).collect();
     let table = TableVersion { format: "delta".into(), id, version: snapshot.version() };
     let mapping = ColumnMapping { stored: Some(stored), ..Default::default() };
-    Ok(Replayed { table, schema: Arc::new(schema), mapping, files })
+    Ok(Replayed { progress: None, table, schema: Arc::new(schema), mapping, files })
 }
 
 fn file(request: &Request, added: &ScanFile) -> Result<File, KernelError> {

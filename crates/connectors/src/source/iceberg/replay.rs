@@ -110,8 +110,11 @@ fn snapshot(request: &Request, ask: &Ask) -> Result<(Replayed, Deletes)> {
     }
     let files;
     (files, deletes.scopes) = data.into_iter().unzip();
+    // Version 1 of the format has no sequence numbers, and the clocks of its writers may differ.
+    let changed_ms = table.metadata_log().iter().map(|it| it.timestamp_ms).fold(table.last_updated_ms(), i64::max);
+    let progress = Some((table.last_sequence_number(), changed_ms));
     let table = TableVersion { format: "iceberg".into(), id: table.uuid().to_string(), version };
-    Ok((Replayed { table, schema: Arc::new(fields), mapping, files }, deletes))
+    Ok((Replayed { table, progress, schema: Arc::new(fields), mapping, files }, deletes))
 }
 
 fn fetch(ask: &Ask, files: Vec<Needed>) -> Result<Vec<Bytes>> {

@@ -39,9 +39,14 @@ pub(super) type Ask = Box<dyn Fn(Vec<Needed>) -> Option<Vec<Bytes>> + Send + Syn
 /// A replay, which gets each file that it needs by asking for it.
 type Replay<Request, Outcome> = fn(Request, Ask) -> Result<Outcome>;
 
+/// How far an Iceberg table's metadata has come, which the ids of its snapshots do not tell: its last sequence number, and
+/// the time of its last change. Not even a rollback lowers this.
+pub(crate) type Progress = (i64, i64);
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Replayed {
     pub table: TableVersion,
+    pub progress: Option<Progress>,
     #[serde(with = "as_flatbuffer")]
     pub schema: SchemaRef,
     pub mapping: ColumnMapping,
@@ -90,7 +95,7 @@ pub(super) fn replay<Request: Serialize + Send, Outcome: DeserializeOwned + Send
 impl Replayed {
     /// The manifest and the columns of the table at `path`.
     pub fn survey(self, store: &dyn Store, path: &str) -> Result<(Vec<File>, Survey)> {
-        let Self { table, schema, mapping, mut files } = self;
+        let Self { table, progress, schema, mapping, mut files } = self;
         ListedBytes::default().add(path, &files)?;
         follow_links(store, path, &mut files)?;
         let stored = schema.fields().iter().zip(mapping.stored.iter().flatten());
@@ -101,7 +106,7 @@ impl Replayed {
         let mut ends = Vec::from_iter(oldest.into_iter().chain(newest).cloned());
         ends.dedup();
         let survey = format::parquet::with_guesses(survey, &format::Opener::Store(store), &ends);
-        Ok((files, Survey { schema: schema.as_ref().clone(), mapping, table: Some(table), ..survey }))
+        Ok((files, Survey { schema: schema.as_ref().clone(), mapping, table: Some(table), progress, ..survey }))
     }
 }
 
