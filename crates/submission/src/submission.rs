@@ -360,6 +360,10 @@ impl Submission {
         for input in definition.inputs.iter_mut().filter(|_| definition.edition < 3) {
             input.doubts.retain(|doubt| doubt.suspicion != Suspicion::Padded && !doubt.is_passed_on());
         }
+        // Until edition 4 these are texts like any other, also in a run's refreshes.
+        for input in definition.inputs.iter_mut().filter(|_| definition.edition < 4) {
+            input.doubts.retain(|doubt| !doubt.is_of_ordered_category());
+        }
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         let mut reaches = Reach::of_inputs(&summary);
         for params in other_params {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const OF_RUN: &str = "` of the run `";
 /// After the type in a [`Doubt::file`], if the column has other texts too.
 const MIXED: &str = " (here mixed with other texts)";
+/// The type in a [`Doubt::file`], if it is a Parquet file's and not a database's.
+const ORDERED_CATEGORY: &str = "an ordered category";
 
 /// Why a column's type is in doubt. That stops only a workflow whose answer the type could change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +70,17 @@ pub enum Comparison {
 }
 
 impl Doubt {
+    /// About a Parquet file's `column` whose categories are not in the order of their texts.
+    pub fn of_ordered_category(column: String) -> Self {
+        let (suspicion, refused) = (Suspicion::OwnOrder, Some(Comparison::Order));
+        Self { column, file: ORDERED_CATEGORY.into(), suspicion, refused, quoted: None }
+    }
+
+    /// Whether it is about such a column.
+    pub fn is_of_ordered_category(&self) -> bool {
+        self.suspicion == Suspicion::OwnOrder && self.file.starts_with(ORDERED_CATEGORY)
+    }
+
     /// Whether such a comparison could give another result with the type that is meant.
     pub fn refuses(&self, comparison: Comparison) -> bool {
         // Whoever asks which number is greater does not take them for codes.
@@ -160,6 +173,9 @@ impl Doubt {
         let Self { column, file, .. } = self;
         let value = self.quoted.as_ref().map_or("an odd value".into(), |(value, _)| format!("`{value}`"));
         match self.suspicion {
+            _ if self.is_of_ordered_category() => {
+                format!("`{column}` is read as text, but was written as {ORDERED_CATEGORY}, with an order of its own")
+            }
             Suspicion::Numbers => format!("`{column}` seems to hold numbers, but is text because `{file}` has {value}"),
             Suspicion::Dates => {
                 format!("`{column}` seems to hold dates or times, but is text because `{file}` has {value}")
@@ -196,6 +212,9 @@ impl Doubt {
                 return format!(
                     "remove that row, or leave it out with WHERE, also in subqueries; to keep it, name its label there, or if it is no sum give the input {text}"
                 );
+            }
+            _ if self.is_of_ordered_category() => {
+                return format!("rank it with CASE, or write `{} || ''` if its text is meant", self.column);
             }
             (Suspicion::Uuids, _) => return "write the constant in small letters, with its four hyphens".into(),
             (Suspicion::Macs, _) => return "write the constant in small letters, with its five colons".into(),

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod calendar;
+mod categories;
 mod chunks;
 mod column_bytes;
 mod fastparquet;
@@ -57,17 +58,20 @@ impl Format for Parquet {
     }
 
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let indexes = Mutex::new(BTreeSet::new());
+        let (indexes, ranked) = (Mutex::new(BTreeSet::new()), Mutex::new(BTreeSet::new()));
         let mut survey = survey_each(opener, files, 32, |file, open| {
             let footer = Footer::read(open)?;
             if let Some(index) = RangeIndex::of(&footer).filter(|_| footer.rows > 0) {
                 indexes.lock().insert(index.name);
             }
+            let own = categories::with_own_order(open, &footer)?;
+            ranked.lock().extend(own);
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns: Vec::new() };
             let schema = as_declared(&file.path, &footer.schema, spec)?.into();
             Ok(FileSurvey { schema, rows: footer.rows, layout })
         })?;
         indexes.into_inner().into_iter().for_each(|name| range_index::add_column(&mut survey, name));
+        survey.doubts.extend(ranked.into_inner().into_iter().map(baton_types::Doubt::of_ordered_category));
         Ok(variety::with_guesses(survey, opener, files))
     }
 
