@@ -4,7 +4,6 @@ import json
 from datetime import date, datetime
 
 import pyarrow as pa
-import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 

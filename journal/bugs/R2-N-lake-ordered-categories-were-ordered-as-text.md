@@ -1,0 +1,15 @@
+# Ordered categories were ordered as text
+
+**State:** fixed for runs of edition 4. Earlier runs keep the order of texts.
+
+**Found by** a test of a lead.
+
+**How it showed.** `max(risk)` was accepted, and went by text, where pandas had written `low < medium < high`.
+
+**Cause.** A category becomes `VARCHAR`, and nothing kept that it had an order.
+
+**Fix.** As for PostgreSQL's enums, ordering it is refused, unless the first dictionary of each file shows the order of texts (`parquet/categories.rs`).
+
+**Test.** `tests/lake/test_ordered_categories.py`.
+
+**Cost.** A survey reads one page for each such column and file. A workflow that means the text declares the column `VARCHAR`.
