@@ -27,7 +27,9 @@ impl Submission {
             if is_compared || pinned.table.is_some() || !files().any(|file| file.is_in_partition()) {
                 continue;
             }
-            let (schema, read) = (pinned.schema(), baton_optimizer::readable_columns(graph).swap_remove(at));
+            let (schema, mut read) = (pinned.schema(), input.scope.filter.columns());
+            // The graph lacks a filter that pruning has settled.
+            read.extend(baton_optimizer::readable_columns(graph).swap_remove(at));
             let columns = Vec::from_iter(read.iter().map(|&column| schema.field(column).name().clone()));
             let copy = input.copy().map(|name| SavedCopy::new(host.clone(), store.clone(), run.clone(), name).reader());
             let (pinned, spec) = (pinned.clone(), graph.inputs[at].spec.clone());
