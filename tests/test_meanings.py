@@ -63,6 +63,26 @@ def test_a_format_counts(cluster, tmp_path):
     assert_all_true(cluster, tmp_path, columns, conditions)
 
 
+def test_a_month_or_a_year_is_read_as_its_first_day(cluster, tmp_path):
+    columns = {"month": [202411], "text": ["2024-11"], "layout": ["YYYY-MM"]}
+    november = [
+        "to_date(month, 'YYYYMM')",
+        "to_date(text, layout)",
+        "to_date('Nov 2024', 'Mon YYYY')",
+        "to_date('11/24', '%m/%Y', '%m/%y')",
+        "to_date(text, '%F', '%Y', '%Y-%m')",
+        "to_timestamp(text, '%Y-%m')",
+    ]
+    conditions = [f"{it} = DATE '2024-11-01'" for it in november]
+    assert_all_true(cluster, tmp_path, columns, [*conditions, "to_date('2024', 'YYYY') = DATE '2024-01-01'"])
+
+
+def test_each_row_may_have_or_lack_a_day(cluster, tmp_path):
+    texts = {"id": [1, 2, 3], "text": ["2024-11-05", None, "2024-11"]}
+    days = select(cluster, tmp_path, texts, "SELECT id, to_date(text, '%Y-%m', '%F') AS v FROM t")["v"]
+    assert [str(it) for it in days] == ["2024-11-05", "None", "2024-11-01"]
+
+
 def test_each_row_has_its_own_length_of_year(cluster, tmp_path):
     columns = {"id": range(4), "day": ["03/04/24", "03/04/2023", None, "03/04/99"]}
     days = select(cluster, tmp_path, columns, "SELECT id, to_date(day, '%d/%m/%Y', '%d/%m/%y') AS v FROM t")["v"]

@@ -35,7 +35,9 @@ pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
 pub use subtype::{Subtype, unpadded};
 pub use text::{Style, cast_to_text, formatter, reversible_formatter};
-pub use time_texts::{DroppedPart, dropped_part, is_count_of_ticks, iso_texts, names_a_zone, with_fixed_offset};
+pub use time_texts::{
+    DroppedPart, dropped_part, is_count_of_ticks, iso_texts, missing_day, names_a_zone, with_fixed_offset,
+};
 pub use truncate::truncate;
 pub use zone::{
     END_OF_LISTS, Zone, correct_cast_to_zone, first_instants, is_date_to_instant, keeping_infinities,

@@ -43,6 +43,20 @@ pub enum DroppedPart {
     Zone,
 }
 
+/// If the formats find only a month or a year in the text: what to put before it, and before them, to read its first day.
+pub fn missing_day<'a>(text: &str, formats: impl Iterator<Item = &'a str> + Clone) -> Option<[&'static str; 2]> {
+    let mut short = formats.clone().filter(|format| !format.contains("%d") && !format.contains("%F"));
+    let prefixes = short.find_map(|format| {
+        let mut parts = Parsed::new();
+        parse(&mut parts, text, StrftimeItems::new(format)).ok()?;
+        let weeks = [parts.isoweek(), parts.week_from_mon(), parts.week_from_sun()];
+        let has_more = weeks.iter().chain(&[parts.day(), parts.ordinal(), parts.quarter()]).any(Option::is_some);
+        parts.year().or(parts.year_mod_100()).filter(|_| !has_more && parts.weekday().is_none())?;
+        Some(if parts.month().is_some() { ["day 1 of ", "day %d of "] } else { ["day 1/1 of ", "day %d/%m of "] })
+    });
+    prefixes.filter(|_| formats.into_iter().all(|format| read(text, format).is_none()))
+}
+
 /// As in DataFusion, a format that ends in `%Z` takes the text's last word for the name of a zone.
 fn read(text: &str, format: &str) -> Option<(Parsed, Option<Tz>)> {
     let (text, format, zone) = match (text.trim_end().rsplit_once(' '), format.trim_end().strip_suffix(" %Z")) {

@@ -108,6 +108,7 @@ impl Call<'_> {
         if makes_a_date
             || matches!(self.function, Function::Scalar(function) if times::reads_a_time(function.name()) || function.name() == "to_date")
         {
+            times::add_missing_days(&mut arguments, rows)?;
             times::fix_offsets(&mut arguments, rows)?;
         }
         match self.data_type {

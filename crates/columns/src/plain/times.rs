@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Date32Type, Int32Type},
 };
 use baton_expr::EvalError;
-use baton_types::{DroppedPart, dropped_part, is_count_of_ticks, with_fixed_offset};
+use baton_types::{DroppedPart, dropped_part, is_count_of_ticks, missing_day, with_fixed_offset};
 use datafusion_expr::ColumnarValue;
 
 use super::{conform, groups::in_groups};
@@ -25,6 +25,24 @@ pub(super) fn without_numbers(texts: &ArrayRef, is_try: bool) -> Result<ArrayRef
 /// Whether the function reads a text as a timestamp, by the first of some formats that fits if it is given any.
 pub(super) fn reads_a_time(name: &str) -> bool {
     name.starts_with("to_timestamp") || name == "to_unixtime"
+}
+
+/// Makes a text with only a month or a year stand for its first day, as in PostgreSQL. Further arguments are formats.
+pub(super) fn add_missing_days(arguments: &mut [ColumnarValue], rows: usize) -> Result<(), EvalError> {
+    if arguments.len() < 2 || arguments.iter().any(|argument| argument.data_type() != DataType::Utf8) {
+        return Ok(());
+    }
+    let arrays = arguments.iter().map(|argument| argument.to_array(rows)).collect::<Result<Vec<_>, _>>()?;
+    let texts = arrays[0].as_string::<i32>().iter().enumerate();
+    let prefixes = Vec::from_iter(texts.map(|(row, text)| missing_day(text?, formats_in(&arrays[1..], row))));
+    if prefixes.iter().any(Option::is_some) {
+        for (at, array) in arrays.iter().enumerate() {
+            let pairs = array.as_string::<i32>().iter().zip(&prefixes);
+            let whole = pairs.map(|(own, prefix)| Some([prefix.map_or("", |it| it[at.min(1)]), own?].concat()));
+            arguments[at] = ColumnarValue::Array(Arc::new(StringArray::from_iter(whole)));
+        }
+    }
+    Ok(())
 }
 
 /// Gives the right offset to the texts that name a zone for a time after 2099. Further arguments are formats.
@@ -72,7 +90,7 @@ pub(super) fn with_whole_years(
     })
 }
 
-fn formats_in(formats: &[ArrayRef], row: usize) -> impl Iterator<Item = &str> {
+fn formats_in(formats: &[ArrayRef], row: usize) -> impl Iterator<Item = &str> + Clone {
     formats.iter().filter(move |it| it.is_valid(row)).map(move |it| it.as_string::<i32>().value(row))
 }
 
