@@ -25,6 +25,7 @@
 //! the format's own library, as in `source/delta/`. Either way the result is a *manifest*: a list of [`File`]s, each with its
 //! identity, its partition values, and what is known of its rows.
 
+mod accepted_columns;
 pub mod by_column;
 mod confine;
 mod error;

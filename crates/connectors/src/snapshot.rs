@@ -65,7 +65,7 @@ pub struct Snapshot {
     /// Unset if it was pinned in disk format 8. See [`InputSpec::is_literal`].
     #[serde(default)]
     pub knows_writers: bool,
-    /// Its metadata has the [`Self::decimal_signs`], the [`Self::habits`] and what is [`Self::shadowed`].
+    /// Its metadata has the [`Self::decimal_signs`], the [`Self::habits`], the [`Self::noted_columns`] and what is [`Self::shadowed`].
     #[serde(with = "as_flatbuffer")]
     pub(crate) schema: SchemaRef,
     /// How its columns are found in its files.

@@ -75,7 +75,7 @@ async fn fix_anew(lease: &Lease, loop_end: &LoopEnd, version: Version) -> Refres
             return refreshed;
         }
         // An earlier release accepts inputs that this one refuses.
-        if lease.service.membership.feature_level() >= 13 {
+        if lease.service.membership.feature_level() >= 14 {
             let members = fleet.known();
             let others =
                 members.iter().filter(|it| it.name != fleet.me.name && !it.has_left() && !fleet.is_suspect(it));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_coordinator::amendments_of;
 use baton_protocol::{
-    Digest,
+    Digest, Version,
     amendments::{Amendment, Amendments, MAX_RECENT_AMENDMENTS, MOST_LAST_RESTARTS},
     checkpoint::{ID_RULE, is_valid_id},
     experiments::{Amend, Amended},
@@ -35,7 +35,9 @@ impl Worker {
         }
         let run = self.load_run(id, &mut terms.uid).await?;
         check_owner(&run.record, terms.owner.as_deref())?;
-        let checked = run.submission.state_rows(&parts.plans, self.turn(), (&request.table, &request.rows));
+        // A refreshed input may have lost a column.
+        let current = parts.coordinator.submission_at(&run.record, Version::MAX).await.map_err(Refusal::Unavailable)?;
+        let checked = current.state_rows(&parts.plans, self.turn(), (&request.table, &request.rows));
         let newest = async {
             let read = Read { from: None, sinks: false, wait_ms: 0 };
             if run.record.phase.has_ended() { Ok(Vec::new()) } else { self.read(id, read).await.map(|it| it.versions) }

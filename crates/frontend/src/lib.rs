@@ -27,6 +27,7 @@ mod deliveries;
 mod explain;
 mod forks;
 mod list;
+mod lost_columns;
 mod metrics;
 mod outline;
 mod pages;

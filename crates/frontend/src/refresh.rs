@@ -22,6 +22,7 @@ use bytes::Bytes;
 use crate::{
     Worker, deliveries,
     forks::{Descent, Kinship, check_fit, out_of_reach},
+    lost_columns::check_queries,
     provenance::fixed_input,
     unavailable,
 };
@@ -68,7 +69,12 @@ impl Worker {
             anew.push(input.name.clone());
         }
 
-        let (mut submission, sources) = self.derive_refreshed(record, (&basis, &graph), &anew, version).await?;
+        let first = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let (mut submission, sources) =
+            self.derive_refreshed((record, &first), (&basis, &graph), &anew, version).await?;
+        if holder == run {
+            self.check_rules(record, (&previous, &submission), &graph, version).await?;
+        }
         // A scratch run copies only what it cannot read otherwise.
         let most_bytes = if holder == run { parts.coordinator.tuning.copied_input_bytes } else { 0 };
         self.copy_inputs_up_to(&mut submission, holder, most_bytes).await?;
@@ -91,9 +97,10 @@ impl Worker {
         Ok(())
     }
 
+    /// The run keeps the meaning of its `first` submission.
     pub(crate) async fn derive_refreshed(
         &self,
-        record: &RunRecord,
+        (record, first): (&RunRecord, &Submission),
         (previous, graph): (&Submission, &Graph),
         refresh: &[String],
         version: Version,
@@ -107,7 +114,14 @@ impl Worker {
             owner: record.facts.owner.to_string(),
             workers: None,
         };
-        let descent = Descent { kinship: Kinship::Refresh, base: version - 1, refresh: refresh.into() };
+        // A scratch run repeats its parent's versions, also those in which an earlier release has seen other columns.
+        let is_scratch = record.facts.stops_after.is_some();
+        let columns = graph.inputs.iter().enumerate().map(|(at, input)| {
+            let accepted = if is_scratch && !refresh.contains(&input.name) { previous } else { first };
+            accepted.definition.inputs[at].accepted_columns()
+        });
+        let kinship = Kinship::Refresh { columns: columns.collect() };
+        let descent = Descent { kinship, base: version - 1, refresh: refresh.into() };
         let (mut submission, summary, sources) = self.derive((record, previous), &request, &descent).await?;
         let mut pairs = graph.inputs.iter().zip(definition.inputs.iter().zip(&submission.definition.inputs));
         pairs.try_for_each(|(input, (old, new))| {
@@ -115,6 +129,9 @@ impl Worker {
             check_source(&input.name, input.spec.service.as_ref(), old, new)
         })?;
         let new_graph = self.graph_of(&submission).await?;
+        if !is_scratch || !refresh.is_empty() {
+            check_queries(&*self.graph_of(first).await?, &new_graph)?;
+        }
         if submission.columns != previous.columns || check_fit(graph, &new_graph, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";

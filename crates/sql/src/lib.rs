@@ -76,6 +76,8 @@ pub struct Location {
 pub struct InputFacts {
     /// Their columns, in the plan's types.
     pub schema: SchemaRef,
+    /// The positions of those that queries see, unless they see all, and in that order.
+    pub projection: Option<Vec<usize>>,
     /// About how many rows they have.
     pub rows: u64,
     /// For each column, about the most different values that it has, if that is known. It may be empty.
@@ -99,7 +101,18 @@ impl InputFacts {
     /// Of a table of which no more is known.
     pub fn new(schema: SchemaRef, rows: u64) -> Self {
         let (variety, ranges, sorted_columns, fingerprint, column_fingerprints, doubts, model) = Default::default();
-        Self { schema, rows, variety, ranges, sorted_columns, fingerprint, column_fingerprints, doubts, model }
+        Self {
+            schema,
+            projection: None,
+            rows,
+            variety,
+            ranges,
+            sorted_columns,
+            fingerprint,
+            column_fingerprints,
+            doubts,
+            model,
+        }
     }
 }
 

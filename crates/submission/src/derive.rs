@@ -22,6 +22,8 @@ pub struct Basis<'a> {
     pub kept_types: Option<KeptTypes>,
     /// See [`Definition::queries`]. Likewise.
     pub queries: Option<Vec<String>>,
+    /// For a refresh: each input's [accepted columns](baton_connectors::Snapshot::accepted_columns). Otherwise it is empty.
+    pub columns: Vec<Vec<String>>,
 }
 
 impl Basis<'_> {
@@ -98,6 +100,7 @@ impl Basis<'_> {
         derived.kept_types = self.kept_types.as_ref().unwrap_or(kept_types).clone();
         derived.queries = self.queries.as_ref().or(queries.as_ref()).cloned();
         derived.edition = *edition;
+        derived.inputs.iter_mut().zip(&self.columns).for_each(|(input, names)| input.accept_columns(names));
     }
 
     /// The last step, for a submission whose inputs are [`Self::inherited`] so.

@@ -1,5 +1,6 @@
 //! The rows that a user gives for a state table, in a fork or in an amendment.
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use baton_host::Turn;
 use baton_protocol::{experiments::GivenRows, view::Refusal};
 use bytes::Bytes;
@@ -22,5 +23,16 @@ impl Submission {
             Ok(rows) => Ok((table, rows)),
             Err(cause) => Err(Refusal::Invalid(format!("the rows for `{name}` are refused: {cause}"))),
         }
+    }
+
+    /// Whether the state table at this position can have these saved rows, with any rules in them.
+    pub async fn takes_state(
+        &self,
+        plans: &Plans,
+        turn: Turn,
+        (table, rows): (usize, &Bytes),
+    ) -> Result<bool, Refusal> {
+        let (definition, rows) = (self.definition.clone(), GivenRows::Arrow(BASE64_STANDARD.encode(rows)));
+        Ok(plans.dry_runs.run(turn, move || dry_run::state_rows(definition, table, &rows)).await?.is_ok())
     }
 }

@@ -12,6 +12,7 @@
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `pinning`, `reach`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
 //! | `edition/` | whether a run of an earlier release means the same in this one |
+//! | `used_columns` | which columns a refreshed input must not lose |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
 //! | `tuning` | the sizes that change how a run goes, and never what it gives |
@@ -36,6 +37,7 @@ mod sources;
 mod submission;
 mod sweep_width;
 mod tuning;
+mod used_columns;
 mod values;
 
 pub use baton_sql::{EDITION, ONLY_STARTS, type_name};
@@ -50,4 +52,5 @@ pub use crate::{
     sources::{Captor, Groups},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
     tuning::Tuning,
+    used_columns::lost_column,
 };

@@ -123,7 +123,10 @@ impl Pinning<'_> {
             (stream::iter(pins).buffered(INPUTS_AT_ONCE).enumerate(), Room::new(self.table_bytes));
         while let Some((position, pin)) = pins.next().await {
             let (input, snapshot) = (&mut inputs[position], &mut definition.inputs[position]);
+            // It may have been surveyed anew.
+            let accepted = self.earlier[position].map(|_| snapshot.accepted_columns()).or(snapshot.noted_columns());
             (*snapshot, input.scope) = pin?;
+            accepted.iter().for_each(|names| snapshot.accept_columns(names));
             cleared.add(&self.paths[position], snapshot)?;
             room.take(&self.paths[position], snapshot)?;
             (input.pruned, input.files) = take(&mut snapshot.files).into_iter().partition(File::is_pruned);

@@ -293,6 +293,7 @@ impl Definition {
 pub(crate) fn facts(input: &Snapshot) -> InputFacts {
     InputFacts {
         schema: input.schema(),
+        projection: input.projection(),
         rows: input.rows,
         variety: input.variety.clone(),
         ranges: input.ranges.clone(),
@@ -374,6 +375,11 @@ impl Submission {
         let pinning = Pinning { plans, root, paths: &paths, earlier: &earlier, reaches: &reaches, table_bytes };
         let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary, &mut cleared).await?;
         definition.drop_values(&summary);
+        // The workers of edition 3 would show the queries all columns.
+        if let Some(at) = definition.inputs.iter().position(|input| edition < 4 && input.projection().is_some()) {
+            let cause = "has other columns than before, which needs every worker to be upgraded or forgotten";
+            return Err(Refusal::Unavailable(format!("`{}` {cause}", paths[at].name)));
+        }
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning, &root.inputs.fleet.known());

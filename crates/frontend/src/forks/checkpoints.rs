@@ -19,7 +19,7 @@ use crate::Worker;
 
 /// How much of a checkpoint is needed.
 #[derive(Clone, Copy)]
-pub(super) struct Wanted {
+pub(crate) struct Wanted {
     /// So many versions of its back edge.
     pub states: u64,
     pub carried: bool,
@@ -27,7 +27,7 @@ pub(super) struct Wanted {
 
 impl Worker {
     /// `version` is saved, or is the one before the run's first. Any work that this takes is the `owner`'s.
-    pub(super) async fn checkpoint_at(
+    pub(crate) async fn checkpoint_at(
         &self,
         run: &LoadedRun,
         version: Version,

@@ -17,7 +17,7 @@ use super::{
     Descent, Kinship, LoadedRun, check_state_size, checkpoints::Wanted, handover::Checkpoint, inherit::Offspring,
     not_saved, scratch::Scratch,
 };
-use crate::{Worker, unavailable};
+use crate::{Worker, lost_columns::check_queries, unavailable};
 
 impl Worker {
     /// Like [`Worker::submit`], for a fork of the run with this id and `uid`. It may have to wait until the parent's carried
@@ -101,6 +101,12 @@ impl Worker {
         };
         let fit = |old: &Graph, child: &Offspring| check_fit(old, &child.graph, fork.version).map_err(Refusal::Invalid);
         let child = conceive(request.clone(), &fork.refresh, KeptTypes::None).await?;
+        // A column that `*` only passes on may go, which shows in the output. A new model may do without one.
+        let (old, new) = (&*parent.submission, &child.checked.0);
+        let has_new_model = parent.graph.inputs.iter().any(|it| it.spec.is_model && fork.refresh.contains(&it.name));
+        if (&old.definition.workflow, &old.columns) == (&new.definition.workflow, &new.columns) && !has_new_model {
+            check_queries(&parent.graph, &child.graph)?;
+        }
         if fit(&parent.graph, &child).is_ok() {
             return Ok(child);
         }

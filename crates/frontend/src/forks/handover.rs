@@ -20,7 +20,7 @@ use crate::Worker;
 const FILES_AT_ONCE: usize = 8;
 
 /// A head without segments, whose files are still another run's.
-pub(super) struct Checkpoint {
+pub(crate) struct Checkpoint {
     /// Its files of carried rows may also hold later versions.
     pub head: Head,
     holder: RunKey,

@@ -41,8 +41,8 @@ pub(crate) enum Kinship {
     Scratch { stops_after: Version, queries: Vec<String> },
     /// Another run of the same sweep.
     Sibling,
-    /// The run itself, from a refresh on.
-    Refresh,
+    /// The run itself, from a refresh on. See [`Basis::columns`].
+    Refresh { columns: Vec<Vec<String>> },
 }
 
 /// A run that has passed its checks, and has no files or record yet.
@@ -70,13 +70,14 @@ impl Worker {
         Descent { kinship, base, refresh }: &Descent,
     ) -> Result<Checked, Refusal> {
         request.validate()?;
-        let (kept_types, queries) = match kinship.clone() {
-            Kinship::Fork { kept_types, .. } => (Some(kept_types), None),
-            Kinship::Scratch { queries, .. } => (None, Some(queries)),
-            Kinship::Sibling | Kinship::Refresh => (None, None),
+        let (kept_types, queries, columns) = match kinship.clone() {
+            Kinship::Fork { kept_types, .. } => (Some(kept_types), None, Vec::new()),
+            Kinship::Scratch { queries, .. } => (None, Some(queries), Vec::new()),
+            Kinship::Sibling => (None, None, Vec::new()),
+            Kinship::Refresh { columns } => (None, None, columns),
         };
         let sources = &record.facts.sources;
-        let basis = Basis { parent, sources, refresh, base: *base, kept_types, queries };
+        let basis = Basis { parent, sources, refresh, base: *base, kept_types, queries, columns };
         self.check((request, &[]), Some(basis)).await
     }
 
@@ -144,7 +145,7 @@ impl Worker {
         let (given_state, stops_after) = match &descent.kinship {
             Kinship::Fork { given_state, .. } => (given_state.clone(), None),
             Kinship::Scratch { stops_after, .. } => (Vec::new(), Some(*stops_after)),
-            Kinship::Sibling | Kinship::Refresh => Default::default(),
+            Kinship::Sibling | Kinship::Refresh { .. } => Default::default(),
         };
         let lender = stops_after.map(|_| run.clone());
         match &lender {
@@ -246,7 +247,7 @@ impl Worker {
             if !parent.submission.inputs[in_parent].covers(&submission.inputs[position]) {
                 let mut basis = submission.clone();
                 self.take_over_refresh((&mut basis, position), from, old).await?;
-                self.derive_refreshed(record, (&basis, graph), &[], old.shown.version).await?;
+                self.derive_refreshed((record, submission), (&basis, graph), &[], old.shown.version).await?;
             }
         }
         if record.facts.stops_after.is_none() {

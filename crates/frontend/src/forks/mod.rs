@@ -38,6 +38,7 @@ use bytes::Bytes;
 
 pub use self::questions::{KeyPath, Question};
 pub(crate) use self::{
+    checkpoints::Wanted,
     fork::check_fit,
     inherit::{Descent, Kinship},
 };

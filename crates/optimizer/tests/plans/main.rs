@@ -25,6 +25,7 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
         };
         InputFacts {
             model: None,
+            projection: None,
             schema: Arc::new(table.schema()),
             rows,
             variety: vec![],

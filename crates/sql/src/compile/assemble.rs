@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Sink, StateTable};
+use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Relation, Sink, StateTable};
 use baton_types::Subtype;
 
 use super::{Compiler, Role, tables};
@@ -51,9 +51,10 @@ impl Compiler<'_> {
     fn input_part(&mut self, position: usize) -> Option<Input> {
         let (definition, table) = (&self.sections.tables[position], self.table(position)?);
         let facts = self.facts[self.ordinal(position)]?;
+        let scan = if let Relation::Project(scan, _) = self.nodes[table.node].relation { scan } else { table.node };
         Some(Input {
             name: definition.name.value.to_string(),
-            schema: self.nodes[table.node].schema.clone(),
+            schema: self.nodes[scan].schema.clone(),
             spec: Arc::new(self.sections.inputs[self.ordinal(position)].spec.clone()),
             is_stream: definition.kind == Kind::Stream,
             is_refreshed: self.sections.inputs[self.ordinal(position)].refresh.is_some(),

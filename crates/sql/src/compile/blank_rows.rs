@@ -66,8 +66,7 @@ fn passed(graph: &Graph, relation: &Relation, rows: &[Option<Row>]) -> Option<Ro
         Relation::Project(_, exprs) => Some(known(exprs)),
         // To ask the input for just such rows is to name them, which is the way to keep one.
         Relation::Filter(below, Expr { kind: ExprKind::IsNull(tested), .. })
-            if matches!(graph.nodes[*below].relation, Relation::Input(_))
-                && tested.as_column().is_some_and(|at| row.contains_key(&at)) =>
+            if is_input(graph, *below) && tested.as_column().is_some_and(|at| row.contains_key(&at)) =>
         {
             None
         }
@@ -82,6 +81,14 @@ fn passed(graph: &Graph, relation: &Relation, rows: &[Option<Row>]) -> Option<Ro
         }
         Relation::Top(_, top) if top.limit.is_some() => Some(Row::new()),
         _ => Some(row),
+    }
+}
+
+/// Whether it is an input as queries see it.
+fn is_input(graph: &Graph, node: NodeId) -> bool {
+    match graph.nodes[node].relation {
+        Relation::Project(scan, _) => graph.nodes[scan].origin == graph.nodes[node].origin && is_input(graph, scan),
+        ref relation => matches!(relation, Relation::Input(_)),
     }
 }
 

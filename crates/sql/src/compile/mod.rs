@@ -206,13 +206,22 @@ impl<'a> Compiler<'a> {
     fn input(&mut self, position: usize) -> Option<Table> {
         let path = self.sections.tables[position].source.as_ref()?;
         let ordinal = self.ordinal(position);
-        let found = &self.facts[ordinal]?.schema;
-        let names: Vec<_> = found.fields().iter().map(|field| field.name().clone()).collect();
-        let types = || found.fields().iter().map(|field| in_plan(field.data_type()));
-        let node = self.leaf(Relation::Input(ordinal), position, &tables::schema(names.iter().zip(types())));
+        let facts = self.facts[ordinal]?;
+        let found =
+            tables::schema(facts.schema.fields().iter().map(|field| (field.name(), in_plan(field.data_type()))));
+        let mut node = self.leaf(Relation::Input(ordinal), position, &found);
+        let seen = facts.projection.clone().unwrap_or_else(|| (0..found.fields().len()).collect());
+        let names = Vec::from_iter(seen.iter().map(|&at| found.field(at).name().clone()));
+        let types = || seen.iter().map(|&at| found.field(at).data_type().clone());
+        if facts.projection.is_some() {
+            let values = seen.iter().zip(types()).map(|(&at, data_type)| Expr::column(at, data_type)).collect();
+            node = self.leaf(Relation::Project(node, values), position, &tables::schema(names.iter().zip(types())));
+        }
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(distinct_names(&names).iter().zip(types()));
-        Some(Table { node, newest: node, start: node, schema, names, subtypes: self.subtypes_of(self.facts[ordinal]?) })
+        let subtypes = self.subtypes_of(facts);
+        let subtypes = seen.iter().map(|&at| subtypes[at]).collect();
+        Some(Table { node, newest: node, start: node, schema, names, subtypes })
     }
 
     /// A step, or a table with a `start`.
