@@ -39,6 +39,21 @@ def test_any_sequence_is_a_column(client):
     assert rows(over(client, table).results("out")) == [dict.fromkeys(table, n) for n in (1, 2)]
 
 
+GAPS = pandas.DataFrame({"k": [1, 2], "paid": [900.5, None], "note": ["a", None], "at": pandas.to_datetime([0, None])})
+
+
+@pytest.mark.parametrize("frame", [GAPS[["k", "paid"]], GAPS], ids=["floats", "all"])
+def test_a_missing_value_is_null_however_it_leaves_pandas(client, frame):
+    arrays = {name: values.to_numpy() for name, values in frame.items()}
+    for table in frame, frame.to_dict("records"), frame.to_dict("list"), frame.to_dict("series"), arrays:
+        assert rows(over(client, table).results("out"))[1] == dict.fromkeys(frame) | {"k": 2}
+
+
+def test_arrow_and_polars_can_give_a_nan(client):
+    table = {"a": pa.array([float("nan")]), "b": polars.Series([float("nan")])}
+    assert str(rows(over(client, table).results("out"))) == "[{'a': nan, 'b': nan}]"
+
+
 def save(file, ids, **options):
     file.parent.mkdir(parents=True, exist_ok=True)
     pandas.DataFrame({"same": list(ids)}, pandas.Index(ids, name="id")).to_parquet(file, **options)

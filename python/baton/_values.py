@@ -90,12 +90,15 @@ def _as_column(name: str, values: Any) -> Any:
         raise TypeError(f"its column `{name}` is {values!r:.60}; give a list of values, or a list of rows")
     if _is_a(values, "polars", "Series") and values.dtype == sys.modules["polars"].Object:
         values = values.to_list()
+    # A NaN is how pandas hands on a missing value, in `to_dict`, `tolist` and `to_numpy`.
+    if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
+        return pa.array(sys.modules["numpy"].ma.filled(values, float("nan")), from_pandas=True)
     if isinstance(values, pa.Array | pa.ChunkedArray) or str(getattr(values, "dtype", "object")) != "object":
         return values
     if isinstance(values, Iterator):
         values = list(values)
     with _taking(f"the column `{name}`"):
-        column = pa.array(values)
+        column = pa.array(values, from_pandas=True)
     _require_same(name, values, column)
     return column
 
