@@ -191,10 +191,16 @@ def test_dates_and_amounts_are_not_ordered_as_text(values, tmp_path):
     assert "cannot be ordered" in refusal(*write(tmp_path, column(*values), "SELECT max(x) FROM t"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-some-quantities-are-ordered-as-text.md")
+@pytest.mark.parametrize("values", [["2026-9", "2026-10", "2026-13"], ["2026-09", "2026-10"], ["'0123", "'10115"]])
+def test_codes_that_resemble_them_can_be_ordered(values, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, column(*values), "SELECT max(x) FROM t")) == [(max(values),)]
+
+
 @pytest.mark.parametrize("form", ["{} days 02:00:00", "{}.00 CR", "'{}", "2026-{}"])
-def test_nor_are_rarer_spellings_of_them(form, tmp_path):
+def test_nor_are_rarer_spellings_of_them(form, cluster, tmp_path):
     test_dates_and_amounts_are_not_ordered_as_text([form.format(9), form.format(10)], tmp_path)
+    found = column(form.format(9), form.format(10))
+    assert len(rows(cluster, *write(tmp_path, found, "SELECT DISTINCT x FROM t"))) == 2
 
 
 @pytest.mark.parametrize(

@@ -67,7 +67,6 @@ def test_a_whole_share_a_dash_or_a_null_describes_no_claim(row, cluster, tmp_pat
     assert rows(cluster, *write(tmp_path, file, f"{SUM} WHERE id <> 'NULL'")) == [(600,)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
 @pytest.mark.parametrize(
     "other",
     [
@@ -82,7 +81,6 @@ def test_a_filter_that_lets_a_total_pass_is_not_excused_by_another(other, tmp_pa
     assert "row of totals" in refusal(*write(tmp_path, LABELLED, sql))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
 def test_a_column_that_the_total_leaves_blank_may_be_summed_whole(cluster, tmp_path):
     file = {"t.csv": "id,paid,rate\nA,100,0.5\nB,200,0.25\nC,50,0.75\nTotal,350,\n"}
     sql = f"{SUM} WHERE id <> 'Total' AND rate > (SELECT avg(rate) FROM t)"

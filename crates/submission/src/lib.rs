@@ -36,6 +36,7 @@ mod slots;
 mod sources;
 mod submission;
 mod sweep_width;
+mod totals;
 mod tuning;
 mod used_columns;
 mod values;

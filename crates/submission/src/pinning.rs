@@ -15,7 +15,7 @@ use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::{
-    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sources::Cleared,
+    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_checked, reach::Reach, sources::Cleared,
 };
 
 const INPUTS_AT_ONCE: usize = 8;
@@ -92,7 +92,7 @@ impl Pinning<'_> {
         summary: Summary,
         cleared: &mut Cleared,
     ) -> Result<Summary, Refusal> {
-        let (checked, mut pins) = (as_compiled(definition), Vec::new());
+        let (checked, mut pins) = (as_checked(definition), Vec::new());
         for (position, (input, (scope, origin))) in inputs.iter_mut().zip(scopes).enumerate() {
             let mut snapshot = definition.inputs[position].clone();
             snapshot.files = take(&mut input.files);
@@ -133,7 +133,7 @@ impl Pinning<'_> {
         }
         drop(pins);
         // A dry run vouches only for plans that are made from the same facts.
-        if as_compiled(definition).inputs == checked.inputs {
+        if as_checked(definition).inputs == checked.inputs {
             return Ok(summary);
         }
         let second = self.plans.check(self.root.turn, definition, || ()).await?;

@@ -20,7 +20,7 @@ use baton_protocol::{
 };
 use baton_sandbox::Supervisor;
 use baton_sql::{EDITION, Edition, InputFacts, InputPath, Workflow};
-use baton_types::{Service, Suspicion};
+use baton_types::{Service, Suspicion, TotalsRow, TotalsTest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -215,6 +215,10 @@ impl Definition {
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
         self.drop_quotes();
+        // Those of edition 3 would refuse more for these.
+        if self.edition < 4 {
+            self.inputs.iter_mut().for_each(|input| input.doubts.retain(|doubt| !doubt.is_about_order()));
+        }
         // The workers of edition 1 cannot decode these. The queries have been checked against them.
         if self.edition < 2 {
             self.inputs.iter_mut().for_each(|input| input.doubts.retain(|doubt| !doubt.is_certain()));
@@ -266,6 +270,21 @@ impl Definition {
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
 
+    /// Lets the readers of streams ask whether a later batch's totals would be counted. A scratch run only looks at
+    /// batches that its parent has been through.
+    fn watch_totals(&self, graph: &mut Graph) {
+        if !graph.inputs.iter().any(|input| input.is_stream) {
+            return;
+        }
+        let (written, digest, is_scratch) = (Arc::new(graph.clone()), self.digest(), self.queries.is_some());
+        for (at, input) in graph.inputs.iter_mut().enumerate().filter(|(_, input)| input.is_stream) {
+            let (graph, labelled) = (written.clone(), self.labelled_columns());
+            let is_counted =
+                Arc::new(move |row: &TotalsRow| !is_scratch && crate::totals::is_counted(&graph, &labelled, at, row));
+            Arc::make_mut(&mut input.spec).accepted.totals = Some(TotalsTest { key: (digest.0, at), is_counted });
+        }
+    }
+
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));
@@ -275,6 +294,7 @@ impl Definition {
         let describe = |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(changed.to_string()).to_string();
         let exprs = graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut());
         exprs.for_each(|expr| Edition(self.edition).halt_at_changed_rows(expr, describe));
+        self.watch_totals(&mut graph);
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             let spec = Arc::make_mut(&mut input.spec);
             (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());

@@ -1,7 +1,13 @@
 //! A column whose type was inferred from texts, or stands in for a database's, and may not be the one that is meant.
 
-use std::net::IpAddr;
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    net::IpAddr,
+    sync::Arc,
+};
 
+use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
 
 /// Between a [`Doubt::file`] and the run that has read it. A doubt is in messages, whose form is fixed.
@@ -23,7 +29,7 @@ pub struct Doubt {
     /// The first kind of comparison that could go wrong. See [`Doubt::refuses`].
     pub refused: Option<Comparison>,
     /// A value in that file, and the option under which it would be read. Both are dropped before a run is stored.
-    /// A row of totals has no option, but a line for each other column in which it has the same label.
+    /// A row of totals has no option, but its fields, in JSON.
     pub quoted: Option<(String, String)>,
 }
 
@@ -95,6 +101,11 @@ impl Doubt {
         let is_named = self.is_certain() || self.is_passed_on();
         let file = if is_named { self.file.clone() } else { format!("{}{OF_RUN}{run}", self.file) };
         (self.suspicion != Suspicion::Totals).then(|| Self { column: column.into(), file, ..self.clone() })
+    }
+
+    /// Whether it is about texts such as `9 days 02:00:00` or `2026-9`, which are sound until a query orders them.
+    pub fn is_about_order(&self) -> bool {
+        self.suspicion == Suspicion::Dates && self.refused == Some(Comparison::Order)
     }
 
     /// Whether it is about a file that another run has read.
@@ -177,6 +188,9 @@ impl Doubt {
                 format!("`{column}` is read as text, but was written as {ORDERED_CATEGORY}, with an order of its own")
             }
             Suspicion::Numbers => format!("`{column}` seems to hold numbers, but is text because `{file}` has {value}"),
+            Suspicion::Dates if self.is_about_order() => {
+                format!("`{column}` seems to hold quantities or months, but is text because `{file}` has {value}")
+            }
             Suspicion::Dates => {
                 format!("`{column}` seems to hold dates or times, but is text because `{file}` has {value}")
             }
@@ -210,7 +224,7 @@ impl Doubt {
         let option = match (self.suspicion, &self.quoted) {
             (Suspicion::Totals, _) => {
                 return format!(
-                    "remove that row, or leave it out with WHERE, also in subqueries; to keep it, name its label there, or if it is no sum give the input {text}"
+                    "remove that row, or leave it out with WHERE in every query and subquery; to keep it, ask for its label there, or if it is no sum give the input {text}"
                 );
             }
             _ if self.is_of_ordered_category() => {
@@ -226,6 +240,9 @@ impl Doubt {
             }
             (Suspicion::OwnOrder | Suspicion::Caseless | Suspicion::Padded, _) => {
                 return format!("write `{} || ''` if its text is meant, or read a view that converts it", self.column);
+            }
+            _ if self.is_about_order() && !self.is_passed_on() => {
+                return format!("convert it in a step; or beside the input's `path`, give {text} if it is text");
             }
             _ if self.is_passed_on() => {
                 return "CAST it, or declare its type under `columns` in that run's workflow".into();
@@ -262,35 +279,40 @@ pub enum Habit {
     Extreme,
 }
 
-/// A constant text of a query, by which it may single out a row of totals.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct QueryText {
-    /// As it is written. An empty one says that no result counts a row that is NULL in the column.
-    pub text: String,
-    /// Whether capitals and spaces count, because it is compared with an input's values as they are.
-    pub is_exact: bool,
-    /// The input's column that it is compared with. An empty text may have a line for each of several that must all be NULL.
-    pub column: String,
-    /// Whether it is a pattern of `LIKE`.
-    pub is_pattern: bool,
+/// What is known of a row that sums up others, or repeats the header.
+pub struct TotalsRow {
+    /// Empty if it has none.
+    pub label: String,
+    /// The positions of some of its input's columns, each with one value.
+    pub values: Vec<(usize, ArrayRef)>,
 }
 
-impl QueryText {
-    /// Whether it singles out the rows with this `label` in all these `columns`.
-    pub fn names(&self, label: &str, columns: &[&str]) -> bool {
-        let is_about_them = columns.contains(&&*self.column) || self.column.split('\n').all(|it| columns.contains(&it));
-        if !is_about_them || self.text.is_empty() != label.is_empty() {
-            return false;
-        }
-        let fold = |text: &str| if self.is_exact { text.to_owned() } else { text.trim().to_lowercase() };
-        let (word, label) = (fold(self.text.trim_matches('%')), fold(label));
-        let is_pattern = !word.is_empty() && self.is_pattern;
-        match (is_pattern && self.text.starts_with('%'), is_pattern && self.text.ends_with('%')) {
-            (true, true) => label.contains(&word),
-            (true, false) => label.ends_with(&word),
-            (false, true) => label.starts_with(&word),
-            (false, false) => label == word,
-        }
+/// Asks a workflow about a row of one of its inputs.
+#[derive(Clone)]
+pub struct TotalsTest {
+    /// Tells the workflow and the input from any others.
+    pub key: (u128, usize),
+    /// Whether a result would count the row.
+    pub is_counted: Arc<dyn Fn(&TotalsRow) -> bool + Send + Sync>,
+}
+
+impl PartialEq for TotalsTest {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for TotalsTest {}
+
+impl Hash for TotalsTest {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key.hash(state);
+    }
+}
+
+impl fmt::Debug for TotalsTest {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.key.fmt(formatter)
     }
 }
 

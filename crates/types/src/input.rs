@@ -1,9 +1,6 @@
 //! What a workflow file says of an input, on its way to the code that reads the files.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
@@ -45,8 +42,8 @@ pub struct Accepted {
     pub habits: BTreeMap<String, crate::Habit>,
     /// By column, the first comparison in the workflow that a later batch could put in doubt.
     pub compared: BTreeMap<String, crate::Comparison>,
-    /// The constant texts that the workflow's queries compare its columns with.
-    pub texts: Arc<BTreeSet<crate::QueryText>>,
+    /// Without it, any row of totals would be counted.
+    pub totals: Option<crate::TotalsTest>,
 }
 
 /// A table that is found by its name.

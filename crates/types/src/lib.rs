@@ -24,7 +24,7 @@ mod zone;
 mod zoned;
 
 pub use decimals::{floats_to_decimals, is_float_to_decimal};
-pub use doubt::{Comparison, Doubt, Habit, QueryText, Suspicion, may_be_spelling, odd_row};
+pub use doubt::{Comparison, Doubt, Habit, Suspicion, TotalsRow, TotalsTest, may_be_spelling, odd_row};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
 pub use input::{Accepted, ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};

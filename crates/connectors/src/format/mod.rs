@@ -17,7 +17,10 @@ pub(crate) use self::{
     csv::{TextColumn, parse_text, survey_texts},
     declared::declare,
 };
-pub use self::{csv::csv_cells, sandboxed::DECODE_TASK};
+pub use self::{
+    csv::{csv_cells, totals_row},
+    sandboxed::DECODE_TASK,
+};
 use self::{sandboxed::Sandboxed, survey::survey_each};
 use crate::{
     File, InputError, InputSpec,

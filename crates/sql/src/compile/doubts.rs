@@ -1,15 +1,15 @@
 //! The diagnostics about input columns whose types are in doubt.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, HashSet},
     sync::Arc,
 };
 
 use arrow::datatypes::{DataType, FieldRef};
 use baton_plan::{ExprKind, Graph, Relation, ScopeColumn};
-use baton_types::{Comparison, Doubt, QueryText, Subtype, Suspicion};
+use baton_types::{Comparison, Doubt, Subtype, Suspicion};
 
-use super::{Compiler, texts::constant_texts};
+use super::Compiler;
 use crate::{
     doubts::{Tracker, add_subtype, without_subtype},
     file::Text,
@@ -24,13 +24,10 @@ impl Compiler<'_> {
             return;
         }
         let facts = Vec::from_iter(self.facts.iter().flatten());
-        let may_have_totals =
-            |at: usize| streams.contains(&at) || facts[at].doubts.iter().any(|it| it.suspicion == Suspicion::Totals);
-        let texts = Vec::from_iter(constant_texts(graph, may_have_totals).into_iter().map(Arc::new));
         let mut compared = compared_columns(graph.clone(), &streams);
         for &stream in &streams {
             let accepted = &mut Arc::make_mut(&mut graph.inputs[stream].spec).accepted;
-            (accepted.texts, accepted.compared) = (texts[stream].clone(), std::mem::take(&mut compared[stream]));
+            accepted.compared = std::mem::take(&mut compared[stream]);
         }
         let by_column = facts.iter().map(|input| {
             let doubt = |name: &String| input.doubts.iter().find(|it| it.column == *name).and_then(without_subtype);
@@ -50,12 +47,6 @@ impl Compiler<'_> {
         }
         let mut errors = tracker.errors();
         errors.extend(self.doubted_rules(graph));
-        let inputs = self.sections.tables.iter().filter(|table| table.kind.is_input());
-        for ((input, facts), texts) in inputs.zip(facts).zip(texts) {
-            let origin = format!("{} `{}`", input.kind.noun(), input.name.value);
-            let counted = facts.doubts.iter().find(|doubt| counts_totals(&texts, doubt));
-            errors.extend(counted.map(|doubt| (origin.as_str().into(), SqlError::new(doubt.cause(), doubt.hint()))));
-        }
         for (origin, sql_error) in errors {
             let sql = self.sources.get(&*origin).unwrap_or(&self.sections.tables[0].name).clone();
             self.diagnostics.push(sql.locate(&origin, sql_error));
@@ -156,11 +147,4 @@ fn names(sql: &str, column: &str) -> bool {
     let is_word = |it: char| it.is_alphanumeric() || it == '_';
     sql.match_indices(&name)
         .any(|(at, _)| !sql[..at].ends_with(is_word) && !sql[at + name.len()..].starts_with(is_word))
-}
-
-/// Whether there is a row of totals that no query singles out by one of these `texts`. It would double every sum.
-fn counts_totals(texts: &BTreeSet<QueryText>, doubt: &Doubt) -> bool {
-    let (Suspicion::Totals, Some((label, others))) = (doubt.suspicion, &doubt.quoted) else { return false };
-    let columns = Vec::from_iter(others.lines().chain([&*doubt.column]));
-    !texts.iter().any(|text| text.names(label, &columns))
 }

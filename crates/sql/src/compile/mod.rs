@@ -4,11 +4,9 @@
 
 mod access;
 mod assemble;
-mod blank_rows;
 mod days;
 mod doubts;
 mod tables;
-mod texts;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
 

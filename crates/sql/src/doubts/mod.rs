@@ -92,7 +92,9 @@ impl Tracker {
                 // The further columns only break ties.
                 let keys = if sink.order_by.is_empty() { &[0] } else { &sink.order_by[..] };
                 let doubts = keys.iter().filter_map(|&key| known[sink.from].get(key));
-                let doubts = doubts.filter(|doubt| !(sink.order_by.is_empty() && is_certain(doubt)));
+                let may_be_listed =
+                    |it: &Arc<Doubt>| sink.order_by.is_empty() && (it.is_certain() || it.is_about_order());
+                let doubts = doubts.filter(|doubt| !doubt.as_ref().is_some_and(may_be_listed));
                 doubts.for_each(|doubt| tracker.note(doubt, Comparison::Order));
             }
             let state =

@@ -150,6 +150,11 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     let workflow = definition.parse()?;
     let graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
     definition.check_edition(&workflow, &graph)?;
+    if let Some((input, doubt)) = definition.counted_totals(&graph) {
+        let InputPath { name, line, column, .. } = &workflow.inputs()[input];
+        let cause = format!("input `{name}`: {}", doubt.cause());
+        return Err(vec![Diagnostic { line: *line, column: *column, cause, hint: doubt.hint() }]);
+    }
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));

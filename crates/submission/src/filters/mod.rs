@@ -23,8 +23,7 @@ const MOST_TESTS: usize = 1000;
 
 /// In the order of the inputs. A stream is not pruned.
 pub(crate) fn of_inputs(graph: &Graph) -> Vec<Filter> {
-    let rules = Arc::new(RuleCache::new(graph.predicates.clone(), Vec::new()));
-    let calculator = Calculator(Some(Iteration::new(0, false, Vec::new(), rules)));
+    let calculator = Calculator::of(graph);
     let filter =
         |wanted: wanted::Wanted| bounded(wanted.map(&mut |clause| calculator.filter(clause).unwrap_or_default()));
     let inputs = graph.inputs.iter().zip(wanted::of_inputs(graph));
@@ -38,11 +37,16 @@ pub(crate) fn bounded(filter: Filter) -> Filter {
 
 /// Evaluates expressions just as the run will, so that no conversion between types is written a second time.
 /// Outside a dry run it has no iteration, and knows only literals.
-struct Calculator(Option<Iteration>);
+pub(crate) struct Calculator(Option<Iteration>);
 
 impl Calculator {
+    pub(crate) fn of(graph: &Graph) -> Self {
+        let rules = Arc::new(RuleCache::new(graph.predicates.clone(), Vec::new()));
+        Self(Some(Iteration::new(0, false, Vec::new(), rules)))
+    }
+
     /// Gives `None` if it fails for any row.
-    fn evaluate(&self, value: &Evaluator, rows: &Batch) -> Option<ArrayRef> {
+    pub(crate) fn evaluate(&self, value: &Evaluator, rows: &Batch) -> Option<ArrayRef> {
         baton_sandbox::catch_panic(|| value.evaluate(rows, self.0.as_ref()?).ok()?[0].to_arrow().ok()).ok()?
     }
 

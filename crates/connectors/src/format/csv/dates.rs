@@ -96,7 +96,7 @@ pub(super) fn is_period(text: &str) -> bool {
     })
 }
 
-fn is_year(text: &str) -> bool {
+pub(super) fn is_year(text: &str) -> bool {
     text.len() == 4 && matches!(text.parse(), Ok(1900..2100_u16))
 }
 

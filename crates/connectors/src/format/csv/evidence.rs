@@ -7,6 +7,7 @@ use baton_types::{Comparison, Doubt, Habit, Suspicion};
 
 use super::{
     looks::{Look, advice},
+    measures::Measures,
     notation::Notation,
     numbers::{Decimals, undecorated},
     signs::Signs,
@@ -36,6 +37,7 @@ pub(super) struct Evidence {
     padded_lengths: u64,
     pub signs: Signs,
     spellings: Spellings,
+    measures: Measures,
     /// The value that best shows what is odd, and its merit as such.
     example: Option<(u8, Example)>,
     first_text: Option<Box<str>>,
@@ -64,6 +66,9 @@ impl Evidence {
     pub fn observe(&mut self, field: &str, notation: &Notation, file: usize, is_quoted: impl Fn() -> bool) {
         if self.is_mostly_text(CLEAR_MAJORITY) {
             self.texts += u64::from(!field.is_empty());
+            if self.measures.are_most() {
+                self.measures.observe(notation.text(field).trim());
+            }
             return;
         }
         let text = notation.text(field).trim();
@@ -146,6 +151,7 @@ impl Evidence {
             Look::ZeroPadded => self.padded_lengths |= bit(self.count_number(text)),
             Look::Code | Look::Words => {
                 self.texts += 1;
+                self.measures.observe(text);
                 self.traits |= if look == Look::Code { CODE } else { 0 };
                 self.note_text(shown(text));
             }
@@ -167,6 +173,7 @@ impl Evidence {
         self.lengths |= later.lengths;
         self.padded_lengths |= later.padded_lengths;
         self.signs.merge(later.signs);
+        self.measures.merge(later.measures);
         self.spellings.merge(later.spellings);
         later.first_text.inspect(|text| self.note_text(text));
         if later.example.as_ref().map(|it| it.0) > self.example.as_ref().map(|it| it.0) {
@@ -188,6 +195,11 @@ impl Evidence {
         let is_text = self.data_type() == DataType::Utf8;
         let (suspicion, refused) = match self.numbers + self.dates {
             0 if self.texts == 0 => (Suspicion::NoValue, is_stream.then_some(Comparison::Grouping)),
+            _ if (self.numbers + self.dates == 0 || self.is_mostly_text(0))
+                && self.measures.may_be_misordered(is_stream) =>
+            {
+                (Suspicion::Dates, Some(Comparison::Order))
+            }
             0 => return None,
             _ if self.is_mostly_text(0) => return None,
             _ if is_text && self.dates > self.numbers => {

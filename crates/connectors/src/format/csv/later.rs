@@ -7,7 +7,7 @@ use super::{
     numbers::{Decimals, undecorated},
     sheet::Sheet,
     signs::Signs,
-    totals,
+    totals, totals_row,
 };
 use crate::{InputError, error::Result, source::Wanted};
 
@@ -62,7 +62,7 @@ impl Later {
     }
 
     /// After the last row.
-    pub fn check(mut self, sheet: &Sheet, Wanted { spec, .. }: &Wanted) -> Result<()> {
+    pub fn check(mut self, sheet: &Sheet, Wanted { spec, schema, .. }: &Wanted) -> Result<()> {
         let (file, all) = (&sheet.records.text.file, Signs::of_all(self.signs.iter().flatten()));
         for (name, field) in &sheet.columns {
             let Some(signs) = &mut self.signs[*field] else { continue };
@@ -100,12 +100,12 @@ impl Later {
                 return Err(InputError::unsupported(&file.path, problem));
             }
         }
-        let found = if self.totals.is_suspect() { totals::find(file.clone(), spec, true)? } else { Vec::new() };
-        let is_named = |it: &totals::Totals| {
-            let columns = Vec::from_iter(it.also_in.iter().chain([&it.column]).map(String::as_str));
-            spec.accepted.texts.iter().any(|text| text.names(&it.label, &columns))
+        let found = if self.totals.is_suspect() { totals::find(file.clone(), spec, schema, true)? } else { Vec::new() };
+        let is_counted = |it: &&totals::Totals| {
+            let row = totals_row::typed(&it.column, &it.label, &it.fields, schema);
+            spec.accepted.totals.as_ref().is_none_or(|test| (test.is_counted)(&row))
         };
-        let Some(totals::Totals { column, label, .. }) = found.iter().find(|it| !is_named(it)) else { return Ok(()) };
+        let Some(totals::Totals { column, label, .. }) = found.iter().find(is_counted) else { return Ok(()) };
         let (cause, advice) = (baton_types::odd_row(label, column), "remove that row, or leave it out with WHERE");
         Err(InputError::unsupported(&file.path, format!("{cause}; {advice}")))
     }

@@ -71,7 +71,7 @@ impl Look {
     }
 }
 
-fn is_number(text: &str) -> bool {
+pub(super) fn is_number(text: &str) -> bool {
     with_mark(text, b'.').or(with_mark(text, b',')).is_some()
 }
 

@@ -10,6 +10,7 @@ mod evidence;
 mod gzip;
 mod later;
 mod looks;
+mod measures;
 mod narrow;
 mod notation;
 mod numbers;
@@ -22,11 +23,12 @@ mod sniff;
 mod survey;
 mod text;
 mod totals;
+mod totals_row;
 mod values;
 
 use std::sync::Arc;
 
-pub use self::cells::csv_cells;
+pub use self::{cells::csv_cells, totals_row::totals_row};
 pub(crate) use self::{
     column::{Column as TextColumn, parse_text, parse_texts, survey_texts},
     signs::Signs,

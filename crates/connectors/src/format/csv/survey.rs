@@ -118,23 +118,36 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
         survey.decimal_signs.extend(evidence.signs.stored().map(|bits| (name.clone(), bits)));
     }
     let suspects = Vec::from_iter(suspects.into_iter().map(|index| &files[index]));
-    for (file, found) in
-        suspects.iter().zip(opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec, false)))
-    {
-        found?.into_iter().for_each(|totals| doubt_totals(&mut survey.doubts, &file.path, totals));
+    let found = opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec, &survey.schema, false));
+    let mut kinds = Vec::new();
+    for (file, found) in suspects.iter().zip(found) {
+        found?.into_iter().for_each(|totals| gather(&mut kinds, &file.path, totals));
     }
+    kinds.into_iter().for_each(|(file, totals)| doubt_totals(&mut survey.doubts, file, totals));
     Ok(survey)
 }
 
-/// Each label gets a doubt. They take the place of the one about the column's type, which they explain.
-fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label, also_in }: Totals) {
-    let refused = doubts.iter().find(|it| it.column == column).and_then(|it| it.refused);
-    let quoted = Some((label, also_in.join("\n")));
-    doubts.retain(|it| it.column != column || it.suspicion == Suspicion::Totals);
-    let others = Vec::from_iter(doubts.iter().filter(|it| it.column == column));
-    if others.len() < MOST_DOUBTED_LABELS && others.iter().all(|it| it.quoted != quoted) {
-        doubts.push(Doubt { column, file: file.into(), suspicion: Suspicion::Totals, refused, quoted });
+/// Rows with the same label and the same blanks are of one kind, which has the first file and the fields that they share.
+fn gather<'a>(kinds: &mut Vec<(&'a str, Totals)>, file: &'a str, new: Totals) {
+    fn blanks(totals: &Totals) -> impl Iterator<Item = &String> {
+        totals.fields.iter().filter(|(_, text)| text.is_empty()).map(|(column, _)| column)
     }
+    let is_full = kinds.iter().filter(|(_, it)| it.column == new.column).count() >= MOST_DOUBTED_LABELS;
+    let is_alike =
+        |it: &Totals| it.column == new.column && it.label == new.label && (is_full || blanks(it).eq(blanks(&new)));
+    match kinds.iter_mut().find(|(_, it)| is_alike(it)) {
+        Some((_, kind)) => kind.fields.retain(|column, text| new.fields.get(column) == Some(text)),
+        None if is_full => {}
+        None => kinds.push((file, new)),
+    }
+}
+
+/// Each kind gets a doubt. They take the place of the one about the column's type, which they explain.
+fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label, fields }: Totals) {
+    let refused = doubts.iter().find(|it| it.column == column).and_then(|it| it.refused);
+    let quoted = Some((label, serde_json::json!(fields).to_string()));
+    doubts.retain(|it| it.column != column || it.suspicion == Suspicion::Totals);
+    doubts.push(Doubt { column, file: file.into(), suspicion: Suspicion::Totals, refused, quoted });
 }
 
 /// The last has no end, as a text may be longer than its file.

@@ -5,10 +5,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use arrow::datatypes::Schema;
+
 use super::{
     looks::Look,
     numbers::{Decimals, undecorated},
     sheet::Sheet,
+    totals_row::{self, Fields},
 };
 use crate::{InputSpec, error::Result, store::OpenFile};
 
@@ -38,6 +41,8 @@ const FEW_ROWS: u64 = 4;
 const MOST_LABEL_BYTES: usize = 60;
 /// So many labels of a column are told apart, and so many columns may have any.
 const MOST_LABELS: usize = 64;
+/// Bounds the memory that a very wide file takes.
+const MOST_FIELDS: usize = 256;
 /// A value may be in a subtotal, a total and a grand total.
 const MOST_LEVELS: u64 = 3;
 /// Up to this, a whole number may well be a count in one ordinary row.
@@ -47,8 +52,8 @@ const MOST_SMALL_COUNT: f64 = 9.0;
 pub(super) struct Totals {
     pub column: String,
     pub label: String,
-    /// The other columns in which these rows have the same label.
-    pub also_in: Vec<String>,
+    /// What all of them have.
+    pub fields: Fields,
 }
 
 /// Looks in a run of rows for a reason to [`find`].
@@ -201,28 +206,30 @@ struct Label {
     is_inside: bool,
     /// Whether some row has another text, such as an id or a date.
     is_described: bool,
-    /// The other fields that have it in all of its rows.
-    also_in: Option<Vec<usize>>,
+    /// By field, the text that all of its rows have.
+    texts: Vec<Option<String>>,
     /// By field, over its rows.
     sums: Vec<[Sum; 2]>,
 }
 
 /// Reads the whole file. A find fails the run if it `is_later` than a stream's first batch, so that takes more evidence.
-pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Result<Vec<Totals>> {
+pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, schema: &Schema, is_later: bool) -> Result<Vec<Totals>> {
     let mut sheet = Sheet::open(file, spec)?;
     let (mut seen, mut rows, mut header) = (Vec::from_iter(sheet.columns.iter().map(|_| Seen::default())), 0, None);
-    let mut labelled_columns = 0;
+    let (mut labelled_columns, mut last) = (0, vec![String::new(); seen.len()]);
     while sheet.advance(u64::MAX)? {
         let fields = Vec::from_iter(sheet.records.fields()?);
         let value = |(_, at): &(String, usize)| fields.get(*at).map_or("", |field| sheet.notation.text(field));
         let text = |column: &(String, usize)| value(column).trim();
+        let texts = || sheet.columns.iter().map(value);
         // A column without a name is an index.
         let first = sheet.columns.iter().position(|column| !column.0.is_empty() && !text(column).is_empty());
         if repeats_header(&sheet)? {
-            header = first.map(|at| (sheet.columns[at].0.clone(), text(&sheet.columns[at]).to_owned()));
+            header = first.map(|at| (sheet.columns[at].0.clone(), text(&sheet.columns[at]).to_owned(), kept(texts())));
             continue;
         }
         rows += 1;
+        texts().zip(&mut last).for_each(|(text, last)| text.clone_into(last));
         let numbers = Vec::from_iter(sheet.columns.iter().map(|column| amounts(text(column))));
         for (at, (seen, text)) in seen.iter_mut().zip(sheet.columns.iter().map(text)).enumerate() {
             seen.sums.iter_mut().zip(numbers[at]).for_each(|(sum, number)| sum.add(number));
@@ -235,16 +242,19 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
                 // A query sees its spaces too.
                 let text = value(&sheet.columns[at]);
                 if seen.labels.len() < room || seen.labels.contains_key(text) {
-                    let label = seen.labels.entry(text.into()).or_default();
+                    let label = seen
+                        .labels
+                        .entry(text.into())
+                        .or_insert_with(|| Label { texts: kept(texts()), ..Label::default() });
                     (label.rows, label.last_row) = (label.rows + 1, rows);
                     label.is_inside |= first.is_some_and(|first| first < at);
                     let mut fields = sheet.columns.iter().map(|column| value(column).trim()).zip(&numbers);
                     label.is_described |=
                         fields.any(|(it, number)| *number == [None; 2] && !is_silent(it) && !is_label(it));
                     add_row(&mut label.sums, &numbers);
-                    let others = || (0..sheet.columns.len()).filter(|&other| other != at).collect();
-                    let is_same = |other: &usize| value(&sheet.columns[*other]) == text;
-                    label.also_in.get_or_insert_with(others).retain(is_same);
+                    for (common, own) in label.texts.iter_mut().zip(texts()) {
+                        common.take_if(|common| common != own);
+                    }
                 }
             } else if !text.is_empty() && !seen.has_texts {
                 match Look::of(text) {
@@ -255,7 +265,9 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
         }
     }
 
-    let mut found = Vec::from_iter(header.map(|(column, label)| Totals { column, label, also_in: Vec::new() }));
+    let totals =
+        |column, label, texts: &[_]| Totals { column, label, fields: totals_row::fields(&sheet, spec, schema, texts) };
+    let mut found = Vec::from_iter(header.map(|(column, label, texts)| totals(column, label, &texts)));
     for (at, ((column, _), own)) in sheet.columns.iter().zip(&seen).enumerate() {
         let any_later = |sums: &[[Sum; 2]], test: &dyn Fn(Sum, Sum) -> bool| {
             let mut later = sums.iter().zip(&seen).skip(at + 1).flat_map(|(sums, all)| sums.iter().zip(all.sums));
@@ -298,19 +310,25 @@ pub(super) fn find(file: Arc<OpenFile>, spec: &InputSpec, is_later: bool) -> Res
                 || (is_bare(text) && is_unanimous)
                 || (is_placed && spec.declared(column).is_none())
             {
-                let also_in = label.also_in.iter().flatten().map(|&other| sheet.columns[other].0.clone()).collect();
-                found.push(Totals { column: column.clone(), label: text.clone(), also_in });
+                found.push(totals(column.clone(), text.clone(), &label.texts));
             }
         }
     }
     if !seen.iter().any(|it| is_label(&it.last)) {
-        found.extend(last_row_without_label(&sheet, &seen, rows));
+        let texts = kept(last.iter().map(String::as_str));
+        found.extend(last_row_without_label(&sheet, &seen, rows).map(|(column, label)| totals(column, label, &texts)));
     }
     Ok(found)
 }
 
+/// As much of a row as is kept.
+fn kept<'a>(texts: impl Iterator<Item = &'a str>) -> Vec<Option<String>> {
+    texts.take(MOST_FIELDS).map(|text| (text.len() <= MOST_LABEL_BYTES).then(|| text.into())).collect()
+}
+
 /// As a spreadsheet's AutoSum makes it: it adds up, has no text, and is silent where few other rows are.
-fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Totals> {
+/// Gives that column, and what the row has in it.
+fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<(String, String)> {
     let has_text = |Seen { last, .. }: &Seen| {
         let is_whole_share = last.strip_suffix('%').is_some_and(|it| amounts(it.trim()).contains(&Some(100.0)));
         !is_silent(last) && amounts(last) == [None; 2] && !is_whole_share && last != "-"
@@ -333,13 +351,10 @@ fn last_row_without_label(sheet: &Sheet, seen: &[Seen], rows: u64) -> Option<Tot
     silent.sort_by_key(|(_, it)| it.silent);
     let is_odd = |it: &Seen| it.silent == 1 || (it.last.is_empty() && is_rare(it.silent, rows));
     let label = silent.iter().filter(|(_, it)| is_odd(it)).map(|(_, it)| &it.last).max()?;
-    let mut columns = silent.iter().filter(|(_, it)| it.last == *label).map(|((name, _), _)| name.clone());
-    Some(Totals { column: columns.next()?, label: label.clone(), also_in: columns.collect() })
+    silent.iter().find(|(_, it)| it.last == *label).map(|((name, _), _)| (name.clone(), label.clone()))
 }
 
 fn add_row(sums: &mut Vec<[Sum; 2]>, numbers: &[[Option<f64>; 2]]) {
-    /// Bounds the memory that a very wide file takes.
-    const MOST_FIELDS: usize = 256;
     sums.resize(numbers.len().min(MOST_FIELDS), Default::default());
     sums.iter_mut().flatten().zip(numbers.iter().flatten()).for_each(|(sum, number)| sum.add(*number));
 }
