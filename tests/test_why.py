@@ -8,6 +8,7 @@ import yaml
 import oracle
 from harness.command import ROOT
 from harness.feed import FedRun
+from harness.queries import write
 
 
 @pytest.fixture(scope="module")
@@ -204,3 +205,40 @@ def test_why_says_when_it_leaves_rows_out(cluster, tmp_path):
     cluster.wait_for_phase(run, "finished")
     text = cluster.command("why", run, "s", 7).stdout
     assert "but the first 1000 of 1001 in version 2, the first 1000 of 1002 in version 3." in text
+
+
+def test_a_row_that_was_never_released_is_not_said_to_be_in_the_sink(cluster, tmp_path):
+    def finding(*words):
+        return cluster.command("why", run, "out", "--not", *words, check=False).stderr
+
+    state = {"k": {"start": "SELECT 1 AS n", "next": "SELECT 10 / (2 - $iteration) FROM k"}}
+    files, sql = {"t/1.csv": "id\n1\n"}, "SELECT id FROM t WHERE id > 0"
+    run = cluster.submit(*write(tmp_path, files, sql, {"path": "t/"}, state=state, loop={"iterations": 4}))
+    cluster.wait_for_phase(run, "failed")
+    (tmp_path / "data/t/5.csv").write_text("id\n5\n")
+    assert "out has that row in version 1" in finding(1, "--at", 1)
+    assert "out would have that row in version 2" in finding(1, "--at", 2)
+    assert "with the refreshed inputs, out would have that row" in finding(5, "--at", 1, "--refresh", "t")
+
+
+@pytest.mark.parametrize(
+    ("question", "title"),
+    [
+        ("scored id=1", "; 1 of 2 rules hit the row:"),
+        ("scored provider=1", "; 2 of 2 rules hit at least one of the rows shown:"),
+        ("large 1 --not", "; 1 of 2 rules hit the row:"),
+        ("queue 2 --not", "rules, in force in version 1:"),
+    ],
+)
+def test_no_rule_is_said_to_hit_a_row_that_it_does_not(question, title, cluster, tmp_path):
+    rules = "SELECT * FROM (VALUES (1, 'amount > 500', 5), (2, 'region = 1', 1)) r(rule_id, predicate, weight)"
+    steps = {
+        "scored": "SELECT *, rules_hit(rules) AS hits FROM t",
+        "large": "SELECT id FROM scored WHERE amount > 500",
+        "net": "SELECT id, region, amount - 800 AS amount, hits FROM scored",
+        "queue": "SELECT id FROM net WHERE rule_score(rules) >= 5",
+    }
+    files, sinks = {"t.csv": "id,provider,region,amount\n1,1,1,100\n2,1,2,900\n"}, {it: {"from": it} for it in steps}
+    run = cluster.submit(*write(tmp_path, files, "", steps=steps, sinks=sinks, state={"rules": {"start": rules}}))
+    cluster.wait_for_phase(run, "finished")
+    assert title in cluster.command("why", run, *question.split()).stdout

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 const OF_RUN: &str = "` of the run `";
 /// After the type in a [`Doubt::file`], if the column has other texts too.
 const MIXED: &str = " (here mixed with other texts)";
+/// After a [`Doubt::file`], if the column has a text such as `NULL` or `NA`.
+const PLACEHOLDERS: &str = " (with placeholders)";
 /// The type in a [`Doubt::file`], if it is a Parquet file's and not a database's.
 const ORDERED_CATEGORY: &str = "an ordered category";
 
@@ -123,6 +125,16 @@ impl Doubt {
         self.has_spellings() && self.file.ends_with(MIXED)
     }
 
+    /// The doubt about a column that also has texts which may stand for NULL.
+    pub fn with_placeholders(self) -> Self {
+        Self { file: self.file + PLACEHOLDERS, ..self }
+    }
+
+    /// Whether it is about such a column. Another run may have left them out.
+    pub fn has_placeholders(&self) -> bool {
+        self.file.ends_with(PLACEHOLDERS)
+    }
+
     /// The column's, if that is what it is about.
     pub fn subtype(&self) -> Option<crate::Subtype> {
         (self.suspicion == Suspicion::Padded).then(|| crate::Subtype::named(&self.file))
@@ -181,7 +193,7 @@ impl Doubt {
 
     /// The reason, as a clause.
     pub fn cause(&self) -> String {
-        let Self { column, file, .. } = self;
+        let (column, file) = (&self.column, self.file.replace(PLACEHOLDERS, ""));
         let value = self.quoted.as_ref().map_or("an odd value".into(), |(value, _)| format!("`{value}`"));
         match self.suspicion {
             _ if self.is_of_ordered_category() => {

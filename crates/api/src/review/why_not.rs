@@ -60,13 +60,20 @@ pub(super) async fn why_not(
         answer => answer?,
     };
 
+    let newest = page.status.saved_version;
     let page = ReadQuery { from: None, sinks: true, wait_ms: 0 }.read(&worker, &scratch).await?;
     let saved = the_version(&page, None)?;
     let has_row = Vec::from_iter(saved.sinks.iter().map(|batches| batches.iter().any(|batch| batch.rows > 0)));
     if has_row.last() == Some(&true) {
-        return Err(
-            Refusal::Invalid(format!("{name} has that row in version {}; `why` says why", saved.version)).into()
-        );
+        let version = saved.version;
+        let finding = if !query.all("refresh").is_empty() {
+            format!("with the refreshed inputs, {name} would have that row in version {version}")
+        } else if version > newest {
+            format!("{name} would have that row in version {version}, which the run had not saved")
+        } else {
+            format!("{name} has that row in version {version}; `why` says why")
+        };
+        return Err(Refusal::Invalid(finding).into());
     }
     // Of a row that has taken several ways, the one that has come furthest.
     let drops =
@@ -103,7 +110,7 @@ impl DroppedRow {
         let source = self.source.map(|source| &step.sources[source]);
         let mut met = Vec::new();
         for ((table, state), links) in self.state.iter().zip(source.map_or(&[][..], |source| &source.links)) {
-            let rules_hit = source.map_or(&[][..], |source| &self.path[source.position].rules_hit);
+            let rules_hit = source.map_or(&[][..], |source| &source.rules_hit);
             if let Some(links) = links {
                 met.push(in_force(table, &decode_table(&state.arrow)?, links, rules_hit, &found)?);
             }

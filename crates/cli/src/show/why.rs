@@ -41,7 +41,7 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<Lines> {
         parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")).into());
     }
 
-    with_state(parts, &shown.in_force, &shown.carried, shown.version)
+    with_state(parts, &shown.in_force, &shown.carried, shown.version, &shown.found)
 }
 
 pub fn why_not(sink: &str, why_not: &WhyNot) -> Result<Lines> {
@@ -56,12 +56,18 @@ pub fn why_not(sink: &str, why_not: &WhyNot) -> Result<Lines> {
         format!("{verdict}: it dropped out at the step {step}. It is in {}.", passed.join(", ")).into(),
         Lines::from(format!("As {step} got it from {from}:")).and(rows),
     ];
-    with_state(parts, &why_not.in_force, &why_not.carried, *version)
+    with_state(parts, &why_not.in_force, &why_not.carried, *version, found)
 }
 
-fn with_state(mut parts: Vec<Lines>, state: &[InForce], carried: &[String], version: Version) -> Result<Lines> {
+fn with_state(
+    mut parts: Vec<Lines>,
+    state: &[InForce],
+    carried: &[String],
+    version: Version,
+    found: &Rows,
+) -> Result<Lines> {
     for table in state {
-        parts.push(in_force(table, version)?);
+        parts.push(in_force(table, version, found)?);
     }
     if !carried.is_empty() {
         let names = carried.join(" and ");
@@ -72,14 +78,19 @@ fn with_state(mut parts: Vec<Lines>, state: &[InForce], carried: &[String], vers
     Ok(parts.into_iter().reduce(|above, part| above.and("").and(part)).unwrap_or_default())
 }
 
-fn in_force(InForce { name, matched_by, hits, table: state }: &InForce, version: Version) -> Result<Lines> {
+fn in_force(
+    InForce { name, matched_by, hits, table: state }: &InForce,
+    version: Version,
+    found: &Rows,
+) -> Result<Lines> {
     let rows = cells(state)?;
     let mut title = format!("{name}, in force in version {version}");
     if !matched_by.is_empty() {
         title += &format!(", for the row's {}", matched_by.join(" and "));
     }
     if let Some(hits) = hits {
-        title += &format!("; {hits} of {} hit the row", count(state.total, "rule"));
+        let what = if found.total > 1 { "at least one of the rows shown" } else { "the row" };
+        title += &format!("; {hits} of {} hit {what}", count(state.total, "rule"));
     }
     if rows.len() < state.total {
         title += &format!(" (the first {} rows of {})", rows.len(), state.total);

@@ -40,8 +40,6 @@ pub struct PassedTable {
     pub key: Vec<(String, Vec<String>)>,
     /// See [`Passage::makes_key`].
     pub makes_key: bool,
-    /// The columns that hold `rules_hit`, each with its rule set.
-    pub rules_hit: Vec<(String, String)>,
     /// The carried tables that it is made from.
     pub carried: Vec<String>,
     /// The tables before it.
@@ -55,6 +53,8 @@ pub struct KeySource {
     pub position: usize,
     /// See [`Graph::links_met`]. They count in its [`PassedTable::columns`].
     pub links: Vec<Option<Vec<StateLink>>>,
+    /// Its columns that hold `rules_hit`, each with its rule set, unless the next table applies that anew.
+    pub rules_hit: Vec<(String, String)>,
 }
 
 impl Worker {
@@ -134,13 +134,19 @@ fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>], is_careful
     };
     let table = |passage: &Passage| {
         let name = |&column: &usize| graph.nodes[passage.node].schema.field(column).name().clone();
-        let rule_set = |column| Some((name(column), graph.state[rules_hit[passage.node][*column]?].name.clone()));
+        let own_nodes = graph.nodes.iter().filter(|it| it.origin == graph.nodes[passage.node].origin);
+        let applied = Vec::from_iter(own_nodes.flat_map(|it| it.relation.rule_calls()).map(|call| call.state));
         let source = |&position: &usize| {
             let (shown, mut links) = (shown(&path[position]), graph.links_met(passage, &path[position]));
             let renumber =
                 |link: &mut StateLink| shown.binary_search(&link.row.column).map(|it| link.row.column = it).is_ok();
             links.iter_mut().flatten().for_each(|links| links.retain_mut(renumber));
-            KeySource { position, links }
+            let node = path[position].node;
+            let rule_set = |&column: &usize| {
+                let state = rules_hit[node][column].filter(|state| !applied.contains(state))?;
+                Some((graph.nodes[node].schema.field(column).name().clone(), graph.state[state].name.clone()))
+            };
+            KeySource { position, links, rules_hit: shown.iter().filter_map(rule_set).collect() }
         };
         let key = |it: &KeyColumn| (name(&it.position), it.casts.iter().map(type_name).collect());
         let columns = shown(passage);
@@ -149,7 +155,6 @@ fn describe(graph: &Graph, path: &[Passage], omitted: &[Vec<String>], is_careful
             columns: columns.iter().map(name).collect(),
             key: passage.key.iter().map(key).collect(),
             makes_key: passage.makes_key,
-            rules_hit: columns.iter().filter_map(rule_set).collect(),
             carried: graph.carried_read_by(passage.node),
             sources: passage.sources.iter().map(source).collect(),
         }

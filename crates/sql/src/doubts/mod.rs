@@ -142,6 +142,12 @@ impl Tracker {
         self.refused.extend(doubt.map(|doubt| (self.origin.clone(), doubt, comparison)));
     }
 
+    /// The result depends on which values are NULL. As before a cast, some query may deal with the placeholders.
+    fn note_nulls(&mut self, doubt: &Option<Arc<Doubt>>) {
+        let doubt = doubt.clone().filter(|doubt| doubt.has_placeholders());
+        self.refused.extend(doubt.map(|doubt| (self.origin.clone(), doubt, Comparison::Conversion)));
+    }
+
     /// The doubts of a table that has the rows of all these nodes.
     fn any_of(&self, known: &[Doubts], nodes: impl IntoIterator<Item = NodeId>) -> Doubts {
         let nodes = Vec::from_iter(nodes);
@@ -208,6 +214,7 @@ impl Tracker {
         if call.function.name() != "count" {
             self.note(&doubt, Comparison::Order);
         }
+        self.note_nulls(&doubt);
         doubt.filter(|it| it.has_spellings() && matches!(call.function.name(), "min" | "max"))
     }
 
@@ -268,6 +275,10 @@ impl Tracker {
             _ => None,
         };
         plain.into_iter().for_each(|(texts, doubt)| self.check_rows(texts, doubt));
+        // Placeholders equal each other, as NULLs do not.
+        if other.as_ref().is_some_and(|it| it.has_placeholders()) {
+            self.note_nulls(&one);
+        }
         let side = |suspicion| one.iter().chain(&other).find(|it| it.suspicion == suspicion);
         let network = side(Suspicion::Hosts).and(side(Suspicion::Networks));
         self.refused.extend(network.map(|it| (self.origin.clone(), it.clone(), Comparison::Equality)));
@@ -351,6 +362,10 @@ impl Tracker {
             ExprKind::InList(value, list) => {
                 let doubt = self.operand(value, columns, Some(Comparison::Equality));
                 self.check_spelling(&doubt, list);
+            }
+            ExprKind::IsNull(value) => {
+                let doubt = self.expr(value, columns);
+                self.note_nulls(&doubt);
             }
             ExprKind::Case(arms, otherwise) => {
                 self.exprs(arms.iter_mut().map(|(when, _)| when), columns);

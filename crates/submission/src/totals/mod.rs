@@ -125,7 +125,7 @@ impl Walk<'_> {
             // To ask the input for just such rows is the way to name one that has no label.
             Relation::Filter(_, Expr { kind: ExprKind::IsNull(tested), .. })
                 if self.label.is_empty()
-                    && matches!(self.graph.nodes[below].relation, Relation::Input(_))
+                    && is_input(self.graph, below)
                     && tested.as_column().and_then(|at| row.get(&at)).is_some_and(Value::is_null) =>
             {
                 None
@@ -183,6 +183,14 @@ impl Walk<'_> {
     /// Whether the value tells the row from ordinary ones.
     fn sets_apart(&self, value: &Value) -> bool {
         value.source == Source::Naming || value.has_label(self.label)
+    }
+}
+
+/// Whether it is an input as queries see it.
+fn is_input(graph: &Graph, node: NodeId) -> bool {
+    match graph.nodes[node].relation {
+        Relation::Project(scan, _) => graph.nodes[scan].origin == graph.nodes[node].origin && is_input(graph, scan),
+        ref relation => matches!(relation, Relation::Input(_)),
     }
 }
 

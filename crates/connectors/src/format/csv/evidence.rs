@@ -59,6 +59,7 @@ const FRACTION_OR_SIGN: u8 = 1 << 3;
 const QUOTED_NUMBER: u8 = 1 << 4;
 /// A number is negative, as no code is.
 const NEGATIVE: u8 = 1 << 5;
+const PLACEHOLDER: u8 = 1 << 6;
 
 impl Evidence {
     /// Takes one more field. `file` is the position of its file in the input.
@@ -145,7 +146,7 @@ impl Evidence {
         let is_repeated = self.first_text.as_deref() == Some(shown(text));
         let look = if is_repeated { Look::Words } else { Look::of(text) };
         match look {
-            Look::Placeholder => {}
+            Look::Placeholder => self.traits |= PLACEHOLDER,
             Look::Number | Look::Quantity => _ = self.count_number(text),
             Look::Date | Look::Time => self.count_date(text),
             Look::ZeroPadded => self.padded_lengths |= bit(self.count_number(text)),
@@ -228,13 +229,9 @@ impl Evidence {
         };
         let example = self.example.as_ref().map(|(_, example)| example);
         let quoted = example.map(|it| (it.value.to_string(), advice(column, &it.value)));
-        Some(Doubt {
-            column: column.into(),
-            file: path_of(example.map_or(0, |it| it.file)),
-            suspicion,
-            refused,
-            quoted,
-        })
+        let file = path_of(example.map_or(0, |it| it.file));
+        let doubt = Doubt { column: column.into(), file, suspicion, refused, quoted };
+        Some(if self.has(PLACEHOLDER) && self.texts == 0 { doubt.with_placeholders() } else { doubt })
     }
 
     /// What later values are to be held against.
