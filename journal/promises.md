@@ -20,8 +20,9 @@ with an independent implementation. [journal/checking-drains-and-upgrades.md](ch
 
 A recorded check of ab9d6347 (16 scenes, 571 runs, 72,985 operations, 173 faults; secured clusters, five catalog members and rolling upgrades among them) showed no wrong or lost row.
 One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older. Six of its scenes were repeated on d57ddff6 (147 runs, 36 faults), without a breach.
+One of 150da0f5 (15 scenes, 86,051 operations, 155 faults) showed no wrong or lost row. It did not check P19, P113 or P117, nor the promises on SQL, formats and clients.
 
-Of the 193 promises, 179 held, and 14 are broken.
+Of the 193 promises, 176 held, and 17 are broken.
 
 ## Versions and answers
 
@@ -110,7 +111,7 @@ Of the 193 promises, 179 held, and 14 are broken.
 | # | promise | source | state | open bugs | evidence |
 | --- | --- | --- | --- | --- | --- |
 | P58 | A run reads the bytes that its inputs had at submission, or stops. A changed input is an error, never another answer. | Design; guarantees, Inputs | held | | The tests of submissions over a second, lagging store now pass. No breach in its staged history. The scripts that showed W25 to W27 now pass, as those of H23, H24 and O8 did at e7b72ee. The tests of R2-H8 pass. |
-| P59 | What one machine cannot read or reach is no error of the run: it goes on without that machine, or waits and says why. | Design; guarantees, Inputs | held | | The test of a stray file in a mount point passes. The script that showed H7 now passes. |
+| P59 | What one machine cannot read or reach is no error of the run: it goes on without that machine, or waits and says why. | Design; guarantees, Inputs | broken | R2-N-lake-an-empty-log-folder-fails-a-run | The test of a stray file in a mount point passes. The script that showed H7 now passes. |
 | P60 | Iteration i waits for batch i's `_SUCCESS`, says so, and reads the batch whole and once. A batch with only `_SUCCESS` is empty. | Design; workflows, The sections | held | | No breach in the recorded scenes. |
 | P61 | Versions that are computed again are accepted only from the same batches. | guarantees, Inputs | held | | No breach in its staged history. |
 | P62 | A folder is read whole or refused by name, never in part. | Design; workflows, The sections | held | | The tests of submissions over a second, lagging store now pass. No breach for three kinds of stray file. The scripts that showed W25 and W28 now pass. |
@@ -279,7 +280,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P171 | `check` points at every mistake, and an unknown key is an error. `until`, `$last`, `$iteration`, `in_flight` and `max_state_bytes` act as the sequential program says. | workflows, The sections | held | | At ab9d6347: `until`, `in_flight`, `$last` and `$iteration` in the record; an unknown key, staged. Not `max_state_bytes`. |
 | P172 | A parameter is a constant with its default's type, in any query or rule, and is never read as SQL. An unknown name is an error. | workflows, Parameters | held | | At ab9d6347: texts with quotes, SQL and `$a` came back unchanged; an unknown name is refused. |
 | P173 | A call of one of `functions` is its expression with each argument in parentheses, and `{file: x.sql}` is that file's text. | workflows, Functions | held | | Aimed at. |
-| P174 | `predict` gives what the LightGBM or XGBoost class that saved the model predicts, within 1e-6, with NULL and unseen categories as missing. The run keeps the model as it was at submission. Other models, and a feature in another's place, are refused. | workflows, Models | held | | Aimed at. |
+| P174 | `predict` gives what the LightGBM or XGBoost class that saved the model predicts, within 1e-6, with NULL and unseen categories as missing. The run keeps the model as it was at submission. Other models, and a feature in another's place, are refused. | workflows, Models | broken | R2-N-models-a-real-is-an-unseen-category | Aimed at. |
 | P175 | `rule_score` sums the weights of exactly the rules of that version that are true of the row, and `rules_hit` lists their ids, ascending. | workflows, Rule sets | held | | No breach in the record. |
 | P176 | An error's message quotes one row that really fails, and only to those who may read the run. | workflows, Errors | held | | At ab9d6347: 457 messages quote the one failing row. An outsider got no status of a restricted run. |
 | P177 | Delivered rows that are updated or deleted do not come again, and `baton delete` leaves them. Rows that a trigger drops are counted in `rows_not_taken`, and not sent again. | postgresql | broken | R2-K13 | Aimed at. |
@@ -293,7 +294,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P185 | Each Python call gives what its command gives. `wait` and `follow` raise `RunError` if the run fails or is cancelled, and interrupting a call leaves the run going. | python | held | | Aimed at. |
 | P186 | Tables of Arrow, pandas and Polars go in and come out with their values, or a `BatonError` is raised. `local()` leaves nothing behind. | python | held | | Aimed at. |
 | P187 | Every worker serves the console. Its plots, queues, downloads, comparisons and experiments show the same rows as the commands, never another run's, and any view can be linked to. | commands, The console | held | | In Chromium, at each of three workers, queues, downloads, a comparison and a plot equalled the commands'. The forms were not tried. |
-| P188 | A run can be read, forked, previewed or used as an input only by those who could have submitted its inputs. To all others it is in no list or metric, and gets 403. Old runs follow a changed restriction. | security, Groups; inputs | held | | At ab9d6347: 1832 requests: an outsider saw no restricted sweep's run, nor one over its table, in any read, list or metric. Not forks, previews or changed restrictions. |
+| P188 | A run can be read, forked, previewed or used as an input only by those who could have submitted its inputs. To all others it is in no list or metric, and gets 403. Old runs follow a changed restriction. | security, Groups; inputs | broken | R2-N-security-a-lifted-restriction-opened-its-runs | At ab9d6347: 1832 requests: an outsider saw no restricted sweep's run, nor one over its table, in any read, list or metric. Not forks, previews or changed restrictions. |
 | P189 | `--restrict-postgres` binds PostgreSQL, Kafka and Iceberg connections, and a table that runs deliver to is an input only for those whom no restriction binds. | security, Groups; operations | held | | An outsider was refused each kind of connection, the member's run and its delivered table. |
 | P190 | A token works only in the cluster that answered when it was made, and only between its dates. Clients send it only over TLS. | security, People | held | | At ab9d6347: staged: a token is refused by a new cluster of the same authority. Not dates. |
 | P191 | Without a quorum a secured worker gives no state or rows. While the catalog is closed, `forget` needs a new admin's token. | security, People; operations, When the catalog restarts | held | | At ab9d6347: only 3 reads without a quorum; staged: `forget` takes only the recovery token. |

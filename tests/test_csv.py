@@ -198,7 +198,7 @@ def test_a_rule_in_the_workflow_is_refused_at_once(tmp_path):
 @pytest.mark.parametrize(
     ("sql", "options", "want"),
     [
-        ("SELECT sum(rule_score(rules)), count(x) FROM t", {}, (2, 3)),
+        ("SELECT sum(rule_score(rules)), count(*) FROM t", {}, (2, 3)),
         ("SELECT * FROM t ORDER BY id DESC LIMIT 1", {}, (3, "#N/A")),
         ("SELECT max(TRY_CAST(x AS DOUBLE)) FROM t", {}, (12400,)),
         ("SELECT id FROM t WHERE x <> '#N/A' AND CAST(x AS DOUBLE) > 1000", {}, (2,)),

@@ -1,6 +1,6 @@
 # A row of totals that one query left out counted in another
 
-**State:** fixed. **Found by:** the third independent check of the inputs and clients, and the review of the first fix.
+**State:** fixed, and open for the cases under Left. **Found by:** the third independent check of the inputs and clients, and the review of the first fix.
 
 **How it showed.** `SELECT paid / (SELECT sum(paid) FROM t) FROM t WHERE id <> 'Total'` halved every share. A row without a label counted in a partitioned window, and inside `NOT EXISTS`.
 
@@ -13,3 +13,5 @@
 **Test.** `tests/test_csv_totals.py`, above all `test_a_filter_that_lets_a_total_pass_is_not_excused_by_another` and `test_a_column_that_the_total_leaves_blank_may_be_summed_whole`.
 
 **Cost.** A workflow that names the label is trusted not to have it as a key in a table without totals.
+
+**Left.** The review found a regression: a row that is left out by `NOT IN`, `EXCEPT`, an anti join or a `FILTER` on `median` is refused, which fails an upgraded stream. Those tests in `tests/test_bounds_of_guesses.py` are expected to fail. The fix stays, as a doubled sum is worse.

@@ -13,4 +13,6 @@ restriction dropped. An outsider then read both runs, which are to be only for a
 
 **Test.** `tests/test_real_sources.py::test_a_lifted_restriction_opens_no_run_that_met_it_through_another`.
 
-**Cost.** None. Earlier runs keep the names that they were stored with. A run from before the restriction opens again when that is lifted, as is meant.
+**Cost.** None. Earlier runs keep the names that they were stored with.
+
+**Left.** A run from before the restriction opens again when that is lifted, against P188. The test that names this file is expected to fail.

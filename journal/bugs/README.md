@@ -562,14 +562,6 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | what happened | state |
 | --- | --- |
 | [R2-A1: Records dated ahead vanished at the start of a partition](R2-A1-records-dated-ahead-vanished.md) | fixed |
-| [A2: A PostgreSQL table that was being reloaded was read as empty](R2-A2-a-reloaded-table-was-read-as-empty.md) | fixed |
-| [R2-A3: An Iceberg partition column with a space in its name was NULL](R2-A3-an-iceberg-partition-column-was-null.md) | fixed |
-| [A4: a list in one column made thousands a fraction in another](R2-A4-csv-thousands-became-fractions.md) | fixed |
-| [A5: the files of one folder got different decimal signs](R2-A5-files-got-different-decimal-signs.md) | fixed |
-| [R2-A6: A `from` whose records had been removed was accepted](R2-A6-a-from-with-removed-records-was-accepted.md) | fixed as far as the brokers tell |
-| [R2-A7: One stale machine of five decided a Delta table's version](R2-A7-one-stale-machine-decided-a-tables-version.md) | fixed |
-| [R2-A8: A bad bit in one machine's Delta file changed a run's sum](R2-A8-a-bad-bit-in-a-tables-file-changed-the-answer.md) | fixed |
-| [R2-A9: An Iceberg hint that lagged brought deleted rows back](R2-A9-a-lagging-hint-brought-deleted-rows-back.md) | fixed |
 | [R2-A10: A file that was added again to an Iceberg table of version 1 gave its old rows](R2-A10-a-file-that-was-added-again-gave-its-old-rows.md) | fixed |
 | [R2-A11: Sound Iceberg and Delta tables were refused](R2-A11-sound-tables-were-refused.md) | fixed, but for the cases under Cost |
 | [A12: An `inet` address got a mask](R2-A12-an-inet-address-got-a-mask.md) | fixed |
@@ -580,10 +572,20 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A17: A sampling view's amounts were rounded](R2-A17-a-sampling-view-was-rounded.md) | fixed |
 | [R2-A18: A new Iceberg column got the values of a dropped one](R2-A18-a-new-column-got-a-dropped-ones-values.md) | fixed |
 | [A19: A lagging standby was read although the URL asked for the primary](R2-A19-a-standby-was-read-for-the-primary.md) | fixed |
+| [A2: A PostgreSQL table that was being reloaded was read as empty](R2-A2-a-reloaded-table-was-read-as-empty.md) | fixed |
 | [R2-A20: An outage decided whether a record was rejected](R2-A20-an-outage-decided-what-was-rejected.md) | fixed for a record that was there in time, unless the outage lasts until half an hour before its date |
 | [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed, and open for a log that is wholly hidden |
 | [A22: A `numeric` column's type followed its values](R2-A22-a-numerics-type-followed-its-values.md) | fixed |
+| [R2-A3: An Iceberg partition column with a space in its name was NULL](R2-A3-an-iceberg-partition-column-was-null.md) | fixed |
+| [A4: a list in one column made thousands a fraction in another](R2-A4-csv-thousands-became-fractions.md) | fixed |
+| [A5: the files of one folder got different decimal signs](R2-A5-files-got-different-decimal-signs.md) | fixed |
+| [R2-A6: A `from` whose records had been removed was accepted](R2-A6-a-from-with-removed-records-was-accepted.md) | fixed as far as the brokers tell |
+| [R2-A7: One stale machine of five decided a Delta table's version](R2-A7-one-stale-machine-decided-a-tables-version.md) | fixed |
+| [R2-A8: A bad bit in one machine's Delta file changed a run's sum](R2-A8-a-bad-bit-in-a-tables-file-changed-the-answer.md) | fixed |
+| [R2-A9: An Iceberg hint that lagged brought deleted rows back](R2-A9-a-lagging-hint-brought-deleted-rows-back.md) | fixed |
 | [B1: A copy of a cluster removed the original's backups](R2-B1-a-copy-removed-the-originals-backups.md) | fixed |
+| [B10: an upgrade failed a run that it promised to pause](R2-B10-an-upgrade-failed-a-run.md) | fixed |
+| [B11: A damaged list of runs stopped every later backup](R2-B11-a-damaged-list-stopped-all-backups.md) | fixed |
 | [B2: A newer backup was called restored over an older one](R2-B2-a-newer-backup-was-called-restored.md) | fixed |
 | [B3: A restored run with `retain` never delivered again](R2-B3-a-restored-run-with-retain-never-delivered.md) | fixed |
 | [B4: A slow backup replaced a later one](R2-B4-a-slow-backup-replaced-a-later-one.md) | fixed |
@@ -592,14 +594,13 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [B7: what an upgraded run saved could not be read](R2-B7-an-upgraded-run-could-not-be-read.md) | fixed |
 | [B8: `delete --ended-before` took a run that had just ended](R2-B8-a-run-that-had-just-ended-was-deleted-as-old.md) | fixed |
 | [B9: an upgraded run went on with another meaning](R2-B9-an-upgraded-run-went-on-with-another-meaning.md) | fixed |
-| [B10: an upgrade failed a run that it promised to pause](R2-B10-an-upgrade-failed-a-run.md) | fixed |
-| [B11: A damaged list of runs stopped every later backup](R2-B11-a-damaged-list-stopped-all-backups.md) | fixed |
 | [R2-C1: A second run lost and doubled rows of a folder that was named twice](R2-C1-shares-of-two-equal-tables-were-mixed.md) | fixed |
 | [R2-C2: A fork got a corrected file's old values from the cache](R2-C2-a-fork-got-a-corrected-files-old-values.md) | fixed |
 | [R2-C3: A `count(DISTINCT x)` that nothing read called a sound file damaged](R2-C3-an-unused-count-distinct-read-an-unpinned-column.md) | fixed |
 | [R2-C4: A fork of a fork called a sound file damaged](R2-C4-a-fork-of-a-fork-kept-too-narrow-a-pin.md) | fixed |
 | [R2-C5: Synthetic claims of two seeds had one digest in `show`](R2-C5-synthetic-claims-of-two-seeds-had-one-digest.md) | fixed |
 | [F1: a worker's death gave a sweep's runs different inputs](R2-F1-a-sweeps-runs-had-different-inputs.md) | fixed |
+| [F10: a fork took the parameter 0.7, and refused 0.75](R2-F10-a-fork-refused-one-more-digit.md) | fixed |
 | [F2: an unchanged fork read a batch that had been replaced](R2-F2-a-fork-read-a-replaced-batch.md) | fixed |
 | [F3: a fork that froze its rules scored by those of the wrong version](R2-F3-frozen-rules-were-applied-at-the-wrong-version.md) | fixed |
 | [F4: `fork --id` gave the fork of a deleted run that had the parent's id](R2-F4-a-forks-id-gave-another-parents-fork.md) | fixed |
@@ -608,8 +609,10 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [F7: a void amendment applied in a fork, whose `show` did not list it](R2-F7-a-fork-hid-an-amendment.md) | fixed |
 | [F8: the preview of a failed iteration showed a batch that the run never read](R2-F8-a-failed-iterations-preview-showed-another-batch.md) | fixed |
 | [F9: a plain fork was refused for a partition that it never reads](R2-F9-a-fork-demanded-a-pruned-partition.md) | fixed |
-| [F10: a fork took the parameter 0.7, and refused 0.75](R2-F10-a-fork-refused-one-more-digit.md) | fixed |
 | [R2-H1: One catalog member's restart and another's death left no quorum for good](R2-H1-a-restart-and-a-death-close-the-catalog.md) | fixed |
+| [H10: a coordinator that is held up every second or so takes half a minute to give up a frozen worker](R2-H10-a-stuttering-coordinator-waits-long-for-a-frozen-worker.md) | fixed |
+| [H11: a loop that is amended more often than it iterates saves nothing, while it says `running`](R2-H11-amendments-keep-a-slow-loop-from-saving.md) | fixed |
+| [H12: a large state table took a worker far past its memory budget](R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md) | fixed, and open for the rest of K33 |
 | [R2-H2: After one old disk, three live members never had a quorum again](R2-H2-one-old-disk-leaves-no-quorum.md) | fixed |
 | [H3: no run could be deleted on full disks](R2-H3-no-run-could-be-deleted-on-full-disks.md) | fixed |
 | [H4: a drain counted on dead machines, and stopped every run](R2-H4-a-drain-counted-on-dead-machines.md) | fixed |
@@ -618,30 +621,27 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart](R2-H7-a-wide-run-saves-nothing-during-a-rolling-restart.md) | fixed, and open for workers of earlier releases |
 | [H8: a folder whose files were all replaced under new names pauses a run for ever, as a missing mount](R2-H8-an-overwritten-folder-pauses-a-run-for-ever.md) | fixed |
 | [H9: a drain of a worker that had left never returned](R2-H9-a-drain-of-an-absent-worker-never-returned.md) | fixed |
-| [H10: a coordinator that is held up every second or so takes half a minute to give up a frozen worker](R2-H10-a-stuttering-coordinator-waits-long-for-a-frozen-worker.md) | fixed |
-| [H11: a loop that is amended more often than it iterates saves nothing, while it says `running`](R2-H11-amendments-keep-a-slow-loop-from-saving.md) | fixed |
-| [H12: a large state table took a worker far past its memory budget](R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md) | fixed, and open for the rest of K33 |
-| [R2-K3: A stream's batch was read before its digest was durable](R2-K3-a-batch-was-read-before-its-digest-was-durable.md) | fixed |
-| [R2-K4: False statistics prune rows that match](R2-K4-false-statistics-prune-rows-that-match.md) | fixed as far as anything that is read shows it, and otherwise open |
-| [R2-K5: Damage that leaves a Parquet file readable gives wrong values](R2-K5-damage-that-leaves-a-sound-file.md) | open, if most machines have the damage before the submission |
-| [K8: Delivery changed values in silence](R2-K8-delivery-changed-values.md) | fixed, but nanoseconds and U+0000 still arrive changed |
 | [K10: Beyond the fault model, acknowledged orders are undone](R2-K10-orders-are-undone-beyond-the-fault-model.md) | no fix is possible; the loss is reported once any machine knows of it |
 | [K11: A copy of a cluster changed its original](R2-K11-a-copy-changed-its-original.md) | fixed for a copy at other addresses, as the manual has it |
 | [K12: A follower of a copy could read the original](R2-K12-a-follower-of-a-copy-read-the-original.md) | fixed |
 | [K13: Every version came again once a run's progress was removed](R2-K13-versions-came-again-without-the-progress.md) | fixed, as far as the database shows anything |
 | [K14: lost versions of an earlier release were never computed again](R2-K14-lost-versions-of-an-earlier-release.md) | fixed as far as it can be |
 | [K24: dozens of drains at once timed out](R2-K24-dozens-of-drains-at-once-timed-out.md) | mended before a42355aa, as far as one host can show |
+| [R2-K3: A stream's batch was read before its digest was durable](R2-K3-a-batch-was-read-before-its-digest-was-durable.md) | fixed |
 | [K30 and K31: waits for an operator, after a restart and without most reference machines](R2-K30-waits-for-an-operator.md) | required |
 | [K32: a wide run's first attempt can crash many workers at once](R2-K32-a-wide-run-crashes-many-workers-at-once.md) | open |
 | [K34: an endless run's memory grew](R2-K34-an-endless-runs-memory-grew.md) | fixed |
 | [K38: a follower once waited 10.7 s while others could read](R2-K38-a-follower-once-waited-long.md) | not reproduced |
 | [K39: A killed backup's pin stayed, and one backup removed another's](R2-K39-a-killed-backups-pin-stayed.md) | fixed |
+| [R2-K4: False statistics prune rows that match](R2-K4-false-statistics-prune-rows-that-match.md) | fixed as far as anything that is read shows it, and otherwise open |
 | [K41: the host's speed decides whether a workflow is refused or paused, and which error is named](R2-K41-the-hosts-speed-decides.md) | open |
 | [K42: the report of deliveries listed every run in one entry of the catalog](R2-K42-the-report-of-deliveries-has-a-bound.md) | already mended; only the journal still had it |
 | [K43: a failed command may still take effect, and a cut-off worker takes 5 s to refuse a list](R2-K43-a-failed-command-may-take-effect.md) | required |
 | [K44: on an overloaded fleet the longest runs get little](R2-K44-long-runs-get-little.md) | no run starves; the rest is a matter of speed |
 | [K45: keys that differ only in brackets or casts were said to be refused](R2-K45-keys-that-differ-in-brackets.md) | not reproduced |
 | [K46: 200 workers twice took over a minute to start, and etcd once kept losing its quorum](R2-K46-two-slow-starts.md) | not reproduced |
+| [R2-K5: Damage that leaves a Parquet file readable gives wrong values](R2-K5-damage-that-leaves-a-sound-file.md) | open, if most machines have the damage before the submission |
+| [K8: Delivery changed values in silence](R2-K8-delivery-changed-values.md) | fixed, but nanoseconds and U+0000 still arrive changed |
 | [M1: XGBoost's categories were taken for their codes](R2-M1-categories-taken-for-codes.md) | fixed |
 | [M2: a model that was trained further lost its new trees](R2-M2-new-trees-were-dropped.md) | fixed |
 | [M3: LightGBM's categories went to another feature](R2-M3-categories-of-another-feature.md) | fixed |
@@ -659,7 +659,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A gateway's page passed for a stored backup](R2-N-backups-a-gateways-page-passed-for-a-write.md) | fixed |
 | [N: An older backup called a left-out run deleted](R2-N-backups-a-left-out-run-was-called-deleted.md) | fixed |
 | [N: A moved folder passed for a copy](R2-N-backups-a-moved-folder-passed-for-a-copy.md) | fixed |
-| [A newer backup of a42355aa's keeps a run that an older one has brought](R2-N-backups-a-newer-backup-keeps-a-deleted-run.md) | open |
+| [A newer backup of a42355aa's keeps a run that an older one has brought](R2-N-backups-a-newer-backup-keeps-a-deleted-run.md) | fixed |
 | [N: A repeated `restore` undid `allow-delivery`](R2-N-backups-a-repeated-restore-held-deliveries.md) | fixed |
 | [N: A worker of the original served the cluster that replaced it](R2-N-backups-a-worker-of-the-original-served-the-new-cluster.md) | fixed |
 | [N: A wrong `--allow-data` failed a restored stream for good](R2-N-backups-a-wrong-data-root-failed-a-stream.md) | fixed |
@@ -672,6 +672,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A member with a read-only disk kept the others from rebuilding](R2-N-catalog-a-read-only-disk-blocked-the-rebuild.md) | fixed |
 | [The catalog rebuilt from a laggard and a disk that was known to be old](R2-N-catalog-a-rebuild-from-an-old-disk.md) | fixed |
 | [A catalog member whose disk hangs kept the two others from a quorum](R2-N-catalog-a-stalled-disk-kept-the-quorum-away.md) | fixed |
+| [The end of abandoned work hid a catalog member's stalled disk](R2-N-catalog-abandoned-work-hid-a-stalled-disk.md) | fixed |
 | [Two catalog members that had missed a rebuild drew the others back, and writes were lost](R2-N-catalog-two-members-that-missed-a-rebuild.md) | fixed |
 | [A key that was no time found no rows](R2-N-clients-a-bad-time-found-no-rows.md) | fixed |
 | [A follower did not wait for a restored run](R2-N-clients-a-follower-did-not-wait-for-a-restored-run.md) | fixed |
@@ -694,9 +695,10 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A filter that missed a row of totals let it be counted](R2-N-csv-a-filter-missed-the-totals.md) | fixed |
 | [A refreshing fork kept a mended column as text](R2-N-csv-a-fork-kept-a-mended-column-as-text.md) | fixed |
 | [A later batch mixed decimal signs in one column](R2-N-csv-a-later-batch-mixed-decimal-signs.md) | fixed |
+| [A placeholder among numbers or dates was never NULL](R2-N-csv-a-placeholder-was-never-null.md) | fixed, and open for the cases under Left |
 | [A refresh turned a ratio into a division of integers](R2-N-csv-a-refresh-changed-a-division.md) | fixed |
 | [A refreshed value that the kept type cannot hold fails the run](R2-N-csv-a-refresh-that-does-not-fit-fails.md) | fixed |
-| [A row of totals that one query left out counted in another](R2-N-csv-a-total-counted-in-another-query.md) | fixed, and open for the case under Left |
+| [A row of totals that one query left out counted in another](R2-N-csv-a-total-counted-in-another-query.md) | fixed, and open for the cases under Left |
 | [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed, and open for the case under Cost |
 | [A claim with a total loss was taken for a row of totals](R2-N-csv-a-total-loss-failed-a-stream.md) | fixed |
 | [A refresh without values made a column forget that it is text](R2-N-csv-an-empty-refresh-forgot-a-type.md) | fixed |
@@ -706,7 +708,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A stream's later batches raise no doubts about a type](R2-N-csv-later-batches-raise-no-doubts.md) | open |
 | [Many sound amounts were taken for codes](R2-N-csv-many-amounts-were-taken-for-codes.md) | fixed |
 | [Padded amounts with signs, and the dates of Java and JavaScript, were ordered as text](R2-N-csv-signed-amounts-were-ordered-as-text.md) | fixed |
-| [Some quantities and months are ordered as text](R2-N-csv-some-quantities-are-ordered-as-text.md) | open |
+| [Some quantities and months were ordered as text](R2-N-csv-some-quantities-are-ordered-as-text.md) | fixed, and open for the cases under Left |
 | [Some rows of totals are still counted](R2-N-csv-some-totals-are-still-counted.md) | fixed |
 | [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | fixed, and open for any row but the last |
 | [A day of whole amounts failed a stream that drops duplicates](R2-N-csv-whole-amounts-failed-a-stream.md) | fixed |
@@ -716,13 +718,14 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A nanosecond or a U+0000 stopped delivery to Baton's own table](R2-N-delivery-a-nanosecond-stopped-batons-own-table.md) | fixed |
 | [N: A rolling upgrade made a restored run differ](R2-N-delivery-a-rolling-upgrade-made-a-run-differ.md) | fixed |
 | [N: A table that could not be searched got no new run](R2-N-delivery-a-table-that-could-not-be-searched.md) | fixed |
+| [A run with `retain` that was restored twice stopped delivering](R2-N-delivery-a-twice-restored-run-stopped.md) | fixed for the backups that this release makes |
 | [N: A queue that was worked off got every version again](R2-N-delivery-a-worked-off-queue-got-all-again.md) | fixed |
 | [N: A version without rows made a restored run differ](R2-N-delivery-an-empty-version-made-a-run-differ.md) | fixed |
 | [N: Another cluster's rows counted as delivered](R2-N-delivery-another-clusters-rows-counted.md) | fixed |
 | [A late copy of a drain took a restarted worker away](R2-N-drains-a-late-copy-took-a-restarted-worker-away.md) | fixed |
 | [A drain counted on a machine that could not save](R2-N-drains-a-machine-that-cannot-save-was-counted-on.md) | fixed |
 | [A drain took a machine that was back for lost](R2-N-drains-a-machine-that-was-back-counted-as-lost.md) | fixed |
-| [A drain that begins right after two of five machines have died does not end](R2-N-drains-two-dead-of-five-hold-a-drain.md) | fixed, and open for its cost |
+| [A drain that begins right after two of five machines have died does not end](R2-N-drains-two-dead-of-five-hold-a-drain.md) | fixed |
 | [A fork over a replaced input was told to try again, which could not help](R2-N-forks-a-fork-was-told-to-try-again-in-vain.md) | fixed |
 | [A fork was accepted although it needed more of a later refresh than was left](R2-N-forks-a-later-refresh-paused-a-fork-for-good.md) | fixed |
 | [`preview --refresh` failed for an input that is another run's table](R2-N-forks-a-preview-could-not-refresh-a-captured-table.md) | fixed |
@@ -731,10 +734,12 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A sweep that widened a filter was refused where machines have their own copies](R2-N-forks-a-sweep-could-not-widen-a-filter.md) | fixed |
 | [A fork of a fork rounded a state table that its file had given another type](R2-N-forks-kept-types-hid-a-changed-table.md) | fixed |
 | [A fork that reads more columns of a stream fails on a true copy of a batch](R2-N-forks-more-columns-of-a-true-copy-fail.md) | fixed |
+| [A month without a day failed the run](R2-N-functions-a-month-without-a-day-failed-the-run.md) | fixed |
 | [A doubt ended at another run's table](R2-N-inputs-a-doubt-ended-at-another-run.md) | fixed |
 | [A pandas index of evenly spaced ids was NULL](R2-N-inputs-a-pandas-index-was-null.md) | fixed |
 | [A filtered refresh of copies paused for good](R2-N-inputs-a-refresh-of-copies-paused.md) | fixed |
 | [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed, but H8 is open again for files in the data root itself (`test_a_data_root_that_is_written_anew_fails_the_run`, a strict xfail) |
+| [Machines that were stale one after the other made a majority](R2-N-inputs-machines-that-were-stale-in-turn-made-a-majority.md) | fixed |
 | [R2-N-inputs: One machine's copy decided a column that only a fork reads](R2-N-inputs-one-copy-decided-a-forks-new-column.md) | fixed |
 | [R2-N: `Prämie` and `PRÄMIE` were two columns](R2-N-inputs-two-spellings-with-an-accent.md) | fixed |
 | [A compaction during a pause lost records](R2-N-kafka-a-compaction-during-a-pause-lost-records.md) | fixed |
@@ -746,16 +751,21 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-N: An open transaction emptied the batches of other producers' records](R2-N-kafka-an-open-transaction-emptied-batches.md) | fixed |
 | [Late records behind one that was dated ahead vanished](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md) | fixed |
 | [A busy Delta table could not be submitted](R2-N-lake-a-busy-delta-table-was-refused.md) | fixed, and open for copies of an Iceberg table |
-| [A partition's folder shadowed its files' own column](R2-N-lake-a-folder-shadowed-its-files-column.md) | fixed, but a folder of DuckDB's intervals is refused though it agrees (`test_an_interval_agrees_with_duckdbs_folder`, a strict xfail) |
+| [A partition's folder shadowed its files' own column](R2-N-lake-a-folder-shadowed-its-files-column.md) | fixed |
 | [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed, and open for some snapshots without totals |
 | [A `metadata` folder refused every input beside it](R2-N-lake-a-metadata-folder-refused-its-neighbours.md) | fixed |
 | [A coarser partition value replaced a file's own](R2-N-lake-a-partition-replaced-exact-values.md) | fixed |
 | [A refresh read a table without its log as plain files](R2-N-lake-a-refresh-read-a-table-as-plain-files.md) | fixed |
+| [A refresh went back to a table's older version](R2-N-lake-a-refresh-went-back.md) | fixed |
+| [An empty `_delta_log` fails a restored run](R2-N-lake-an-empty-log-folder-fails-a-run.md) | open |
 | [An upgrade never checked a table's partition values](R2-N-lake-an-upgrade-never-checked-partition-values.md) | fixed |
 | [An upgrade stopped ordinary runs over lake tables](R2-N-lake-an-upgrade-stopped-ordinary-runs.md) | fixed |
 | [Credentials for one prefix of the data root could not read it](R2-N-lake-credentials-for-one-prefix-were-refused.md) | fixed |
 | [Midnights in the folders of their own days were refused](R2-N-lake-midnights-in-their-own-folders-were-refused.md) | fixed |
+| [Ordered categories were ordered as text](R2-N-lake-ordered-categories-were-ordered-as-text.md) | fixed for runs of edition 4 |
 | [R2-N: Partition values that were not matched, or had no text, became NULL](R2-N-lake-partition-values-became-null.md) | fixed |
+| [A `char(n)` was an unseen category](R2-N-models-a-char-was-an-unseen-category.md) | fixed |
+| [A `real` is an unseen category](R2-N-models-a-real-is-an-unseen-category.md) | open |
 | [N: `status --workers` did not show a full disk](R2-N-operator-a-full-disk-was-not-shown.md) | fixed |
 | [A failed amendment took effect after later orders](R2-N-orders-a-failed-amendment-took-effect-late.md) | fixed |
 | [The list denied a run whose delete had failed](R2-N-orders-a-list-denied-a-run.md) | fixed |
@@ -768,30 +778,35 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A restart of the primary turned a refresh back](R2-N-postgres-a-restart-turned-a-refresh-back.md) | fixed |
 | [Sound comparisons of a `uuid`'s text were refused](R2-N-postgres-a-uuids-text-was-refused.md) | fixed |
 | [An item of an array of enums was ordered as text](R2-N-postgres-an-item-of-an-array-of-enums-was-ordered-as-text.md) | fixed |
+| [An upgrade failed a run for another spelling of a uuid](R2-N-postgres-an-upgrade-failed-a-run-for-a-spelling.md) | fixed |
 | [An upgrade paused runs that refresh a PostgreSQL table](R2-N-postgres-an-upgrade-paused-refreshes.md) | fixed |
 | [Delivery skipped a table's `INSERT` rules](R2-N-postgres-delivery-skipped-insert-rules.md) | fixed |
 | [A plain `numeric` with more places pauses a refresh](R2-N-postgres-more-places-pause-a-refresh.md) | open |
 | [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | fixed, but for bare digits among other texts |
 | [Row-level security without a policy gave an empty input](R2-N-postgres-row-security-hid-every-row.md) | fixed |
-| [State of the type `char(n)` can keep its padding](R2-N-postgres-state-keeps-its-padding.md) | open |
+| [State of the type `char(n)` kept its padding](R2-N-postgres-state-keeps-its-padding.md) | fixed |
 | [PostgreSQL's enums, addresses and `citext` were compared as text](R2-N-postgres-types-compared-as-text.md) | fixed |
+| [A missing value from pandas became NaN](R2-N-python-a-missing-value-became-nan.md) | fixed |
 | [A frame whose index repeats a column was refused](R2-N-python-a-repeated-index-was-refused.md) | fixed |
 | [A refresh waited for a coordinator that could not read the input](R2-N-refresh-only-the-coordinator-was-asked.md) | fixed |
+| [A refresh with other columns changed what the SQL means](R2-N-refresh-other-columns-changed-what-the-sql-means.md) | fixed |
 | [A run over partitions is lost with all workers' disks](R2-N-runs-a-submission-is-lost-with-all-disks.md) | fixed |
-| [A submission's file is not written again after the loss of all disks](R2-N-runs-a-submission-is-not-put-back.md) | open |
+| [A submission's file is not written again after the loss of all disks](R2-N-runs-a-submission-is-not-put-back.md) | fixed |
 | [The copies of a submission with partitions dwindled](R2-N-runs-copies-of-a-submission-dwindled.md) | fixed |
-| [A gateway's maintenance page failed a run](R2-N-s3-a-maintenance-page-failed-a-run.md) | fixed, but for a page whose server heeds `Range` and ignores `If-Match` |
+| [A gateway's maintenance page failed a run](R2-N-s3-a-maintenance-page-failed-a-run.md) | fixed |
 | [N: One 404 for a listing dropped a partition](R2-N-s3-one-404-dropped-a-partition.md) | fixed |
+| [A cancelled run delivered its backlog to someone who had left the group](R2-N-security-a-cancelled-run-delivered-its-backlog.md) | fixed |
 | [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed, but for the case under Left |
 | [A cluster on older disks could not revoke a token](R2-N-security-a-copy-could-not-revoke-a-token.md) | fixed |
 | [The manual did not say that a drain lifts a restriction](R2-N-security-a-drain-lifted-a-restriction.md) | fixed in the manual |
+| [A lifted restriction opened the runs that had met it indirectly](R2-N-security-a-lifted-restriction-opened-its-runs.md) | fixed for runs that this release accepts |
 | [A linked log, or an empty table, escaped a later restriction](R2-N-security-a-linked-log.md) | fixed |
 | [A refresh delivered restricted rows for an outsider](R2-N-security-a-refresh-delivered-restricted-rows.md) | fixed |
 | [An unrelated restriction closed a run without files](R2-N-security-a-run-without-files-read-its-root.md) | fixed |
 | [A second move of the catalog ended the tokens since the first](R2-N-security-a-second-move-ended-tokens.md) | fixed |
 | [A token that was made during an outage could not be revoked](R2-N-security-a-token-from-an-outage.md) | fixed |
 | [A CSV file's first row could still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | fixed for words of the path; open for other words of the workflow |
-| [An admin's run from a rolling upgrade stops delivering](R2-N-security-an-admins-run-is-bound-after-an-upgrade.md) | open |
+| [An admin's run from a rolling upgrade stops delivering](R2-N-security-an-admins-run-is-bound-after-an-upgrade.md) | fixed |
 | [An insider's delivery stopped for good](R2-N-security-an-insiders-delivery-stopped.md) | fixed |
 | [Archived partitions close an open table](R2-N-security-archived-partitions.md) | fixed for folders named `column=value` |
 | [`baton up --etcd` needed a name that another user could have](R2-N-security-etcds-temporary-name.md) | fixed |
@@ -804,9 +819,10 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Every user of a machine could read the key of encrypted submissions](R2-N-security-the-catalogs-key-was-readable.md) | fixed |
 | [`baton up` forgot `--insecure`](R2-N-security-up-forgot-insecure.md) | fixed |
 | [N: the simulator's operator counted a draining machine toward a majority](R2-N-sim-the-operator-counted-a-draining-machine.md) | fixed |
-| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | fixed, and open for the durations under Left |
+| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | fixed, but for what is under Left |
 | [N: a constant beside a decimal lost its last zeros](R2-N-sql-a-constant-lost-its-last-zeros.md) | fixed |
 | [N: a `TIMESTAMPTZ` default moved a column to UTC](R2-N-sql-a-default-moved-a-column-to-utc.md) | fixed |
+| [N: a duration's days were not added on the clock](R2-N-sql-a-durations-days-ignored-the-clock.md) | fixed |
 | [N: a `FLOAT` times a quotient of decimals had 32 bits](R2-N-sql-a-float-times-a-quotient.md) | fixed |
 | [N: `-(0.1)` missed a `FLOAT`](R2-N-sql-a-negated-constant-missed-a-float.md) | fixed |
 | [N: `-0.10` matched no `FLOAT`](R2-N-sql-a-negative-constant-missed-a-float.md) | fixed |
@@ -825,12 +841,18 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
 | [N: A fork of a42355aa's fork mixed two meanings of its rules](R2-N-upgrade-a-fork-of-an-older-fork.md) | fixed |
 | [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | fixed for this release, and open for an older worker that keeps being restarted |
+| [A preview that is repeated after an upgrade can be refused](R2-N-upgrade-a-repeated-preview-is-refused.md) | open |
 | [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed |
 | [N: The drain of the last older worker failed](R2-N-upgrade-the-last-drain-failed.md) | fixed |
 | [N: a42355aa computed runs of this release with its own SQL](R2-N-upgrade-the-older-release-computed-newer-runs.md) | fixed for runs of edition 3 |
+| [The upgrade pauses some runs whose meaning has not changed](R2-N-upgrade-unchanged-runs-are-paused.md) | open |
 | [An upgraded stream read fastparquet's missing time otherwise](R2-N-upgrades-a-missing-time-changed.md) | fixed |
 | [Disks from before an upgrade founded a second cluster](R2-N-upgrades-old-disks-founded-a-second-cluster.md) | fixed |
+| [`why --not` said that a sink had a row that it never released](R2-N-why-a-sink-had-a-row-that-it-never-released.md) | fixed |
+| [`why` marked rules that did not hit the row shown](R2-N-why-marked-rules-that-did-not-hit.md) | fixed |
 | [Q1: a function that gives a constant flagged other rows](R2-Q1-a-functions-constant.md) | fixed |
+| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed, and open for the cases under Left |
+| [Q11: an item of `array_agg` was refused](R2-Q11-an-item-of-array-agg.md) | fixed |
 | [Q2: the upper tercile was one row too high](R2-Q2-the-upper-tercile.md) | fixed |
 | [Q3: `arg_max` by a pair took NULL for the least](R2-Q3-arg-max-by-a-pair.md) | fixed |
 | [Q4: `ORDER BY -lines` sorted by the total of that name](R2-Q4-order-by-a-groups-key.md) | fixed |
@@ -839,9 +861,12 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Q7: seconds since 1970 times an interval lost a microsecond](R2-Q7-seconds-times-an-interval.md) | fixed |
 | [Q8: `FILTER` did not guard a second argument](R2-Q8-a-filters-second-argument.md) | fixed |
 | [Q9: an error in a dropped group's key failed every median](R2-Q9-an-error-in-a-medians-key.md) | fixed |
-| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed, and open for the cases under Left |
-| [Q11: an item of `array_agg` was refused](R2-Q11-an-item-of-array-agg.md) | fixed |
 | [S1: a run over a delivered table was open to those who may not read that table](R2-S1-a-run-over-a-delivered-table-was-open.md) | fixed for runs that this release accepts |
+| [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
+| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed, and open for the cases under Left |
+| [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
+| [S13: `baton_progress`, as an input, listed restricted runs](R2-S13-baton-progress-listed-restricted-runs.md) | fixed |
+| [S14: the cache kept rows after their run and their input were deleted (K21)](R2-S14-the-cache-keeps-rows-of-deleted-runs.md) | fixed |
 | [S2: an outsider saw into a restricted Iceberg table](R2-S2-an-outsider-saw-into-a-restricted-iceberg-table.md) | fixed |
 | [S3: `refresh` went on copying a run that had become restricted](R2-S3-a-refresh-brought-restricted-rows.md) | fixed |
 | [S4: a table's linked partition escaped the restriction of its place](R2-S4-a-linked-partition-escaped-its-restriction.md) | fixed for tables that this release pins |
@@ -850,11 +875,6 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [S7: a connection for delivery read every table (K16)](R2-S7-a-connection-for-delivery-read-every-table.md) | fixed |
 | [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed for upgraded workers |
 | [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed, but for the cases under Left |
-| [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
-| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed, and open for the cases under Left |
-| [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
-| [S13: `baton_progress`, as an input, listed restricted runs](R2-S13-baton-progress-listed-restricted-runs.md) | fixed |
-| [S14: the cache kept rows after their run and their input were deleted (K21)](R2-S14-the-cache-keeps-rows-of-deleted-runs.md) | fixed |
 | [U1: Python dropped columns of the tables that it was given](R2-U1-python-dropped-columns.md) | fixed |
 | [U2: Given state was cast to other values](R2-U2-given-state-was-cast-to-other-values.md) | fixed |
 | [U3: `why --not` denied a claim whose id is bytes](R2-U3-why-not-denied-a-key-of-bytes.md) | fixed |
@@ -864,6 +884,9 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [U7: Ordinary frames raised Arrow's own errors](R2-U7-frames-raised-arrows-errors.md) | fixed |
 | [U8: `--state` refused a duration that `table` had written](R2-U8-a-written-duration-was-refused.md) | fixed |
 | [R2-V1: a fork from the console had another version's state](R2-V1-a-fork-had-another-versions-state.md) | fixed |
+| [R2-V10: differences and readouts were rounded](R2-V10-differences-and-readouts-were-rounded.md) | fixed |
+| [R2-V11: some of the console's controls did nothing](R2-V11-controls-did-nothing.md) | fixed |
+| [R2-V12: cells had other digits than on the command line](R2-V12-cells-had-other-digits.md) | fixed |
 | [R2-V2: the console's form changed what was not edited](R2-V2-a-form-changed-what-was-not-edited.md) | fixed |
 | [R2-V3: Compare called an old answer the newest](R2-V3-a-comparison-called-an-old-answer-the-newest.md) | fixed |
 | [R2-V4: one version stood in for another in the console](R2-V4-one-version-stood-in-for-another.md) | fixed |
@@ -872,9 +895,6 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-V7: a click explained other rows too](R2-V7-a-click-explained-other-rows-too.md) | fixed |
 | [R2-V8: a search kept an ended run running](R2-V8-a-search-kept-an-ended-run-running.md) | fixed |
 | [R2-V9: a redraw overwrote the version that was being typed](R2-V9-a-redraw-overwrote-the-typed-version.md) | fixed |
-| [R2-V10: differences and readouts were rounded](R2-V10-differences-and-readouts-were-rounded.md) | fixed |
-| [R2-V11: some of the console's controls did nothing](R2-V11-controls-did-nothing.md) | fixed |
-| [R2-V12: cells had other digits than on the command line](R2-V12-cells-had-other-digits.md) | fixed |
 | [R2: The reproductions of the bugs of ae3bbdf, played again](R2-earlier-reproductions.md) | none shows its bug |
 | [Leads on backups that were ruled out](R2-leads-backups.md) |  |
 | [Leads in the clients](R2-leads-clients.md) |  |
@@ -884,5 +904,5 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2: Leads on caches and pins that were ruled out](R2-leads-pins.md) |  |
 | [Leads on SQL](R2-leads-sql.md) |  |
 | [Leads on runs that stand still](R2-leads-stalls.md) |  |
-| [R2: The search for tests that fail by chance](R2-leads-tests.md) | two leads are open |
+| [R2: The search for tests that fail by chance](R2-leads-tests.md) | one lead is open |
 | [R2: Tests that were made looser, or had failed by chance](R2-loosened-tests.md) | reviewed |

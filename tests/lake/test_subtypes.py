@@ -275,6 +275,17 @@ def test_a_model_finds_a_char_among_its_categories(connected, database, legacy, 
     assert [score for _, score in scores] == pytest.approx(list(model.predict(frame)))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-models-a-real-is-an-unseen-category.md")
+def test_a_model_finds_a_real_among_its_categories(connected, database, legacy):
+    share = "CAST(id / 10.0 AS REAL)"
+    frame = pd.DataFrame(database.query(f"SELECT {share} FROM legacy ORDER BY id"), columns=["share"], dtype="category")
+    options = {"min_data_in_leaf": 1, "min_data_in_bin": 1, "num_threads": 1, "verbose": -1}
+    model = lightgbm.train(options, lightgbm.Dataset(frame, [1, 2, 4, 8], params=options), 5)
+    model.save_model(connected.root / "m.txt")
+    scores = rows(connected.cluster, *legacy(f"SELECT id, predict(m, {share}) AS p FROM t", models={"m": "m.txt"}))
+    assert [score for _, score in scores] == pytest.approx(list(model.predict(frame)))
+
+
 def test_the_next_run_reads_a_char_as_one(connected, legacy):
     run = connected.cluster.submit(*legacy("SELECT id, coalesce(hold, ' ') AS hold, policy FROM t"))
     connected.cluster.wait_for_phase(run, "finished")

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use baton_types::decode_schema;
 use parquet::{
     arrow::ARROW_SCHEMA_META_KEY,
@@ -48,12 +48,25 @@ fn ordered(footer: &Footer) -> Option<Vec<String>> {
     let note = |key: &str| notes.iter().find(|pair| pair.key == key)?.value.as_deref();
     if let Some(schema) = note(ARROW_SCHEMA_META_KEY) {
         let schema = decode_schema(schema).ok()?;
-        let ordered = schema.fields().iter().filter(|field| field.dict_is_ordered() == Some(true));
+        let ordered =
+            schema.fields().iter().filter(|field| field.dict_is_ordered() == Some(true) && !is_sorted_enum(field));
         return Some(ordered.map(|field| field.name().clone()).collect());
     }
     let frame: Json = serde_json::from_str(note("pandas")?).ok()?;
     let ordered = frame["columns"].as_array()?.iter().filter(|column| column["metadata"]["ordered"] == true);
     Some(ordered.filter_map(|column| Some(column["name"].as_str()?.into())).collect())
+}
+
+/// Polars notes all values of an enum, each after its length and a semicolon.
+fn is_sorted_enum(field: &Field) -> bool {
+    let Some(mut rest) = field.metadata().get("_PL_ENUM_VALUES2").map(String::as_str) else { return false };
+    let values = std::iter::from_fn(|| {
+        let (length, tail) = rest.split_once(';')?;
+        let value;
+        (value, rest) = tail.split_at_checked(length.parse().ok()?)?;
+        Some(value)
+    });
+    values.is_sorted() && rest.is_empty()
 }
 
 /// There is none if it would take a sandbox to decode it.
