@@ -22,7 +22,6 @@ REGIONS = {"t.csv": "region,id,paid\nEast,A,100\nEast,B,150\nEast Total,,250\nWe
 NOT_IN = f"{SUM} WHERE id NOT IN (SELECT id FROM t WHERE id LIKE '%Total%')"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
 @pytest.mark.parametrize(
     ("file", "test"),
     [
@@ -37,7 +36,6 @@ def test_a_word_in_common_does_not_ask_for_a_total(file, test, tmp_path):
     assert "row of totals" in refusal(*write(tmp_path, file, f"{SUM} WHERE {test}"))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
 def test_a_total_without_a_label_makes_no_group(tmp_path):
     sql = "SELECT avg(n) FROM (SELECT region, count(id) AS n FROM t GROUP BY region)"
     assert "row of totals" in refusal(*write(tmp_path, BLANK, sql))
@@ -86,7 +84,6 @@ def test_a_measure_may_pass_through_distinct_on(cluster, tmp_path):
     assert len(rows(cluster, *write(tmp_path, file, "SELECT DISTINCT ON (id) * FROM t ORDER BY id"))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-python-a-missing-value-became-nan.md")
 @pytest.mark.parametrize(
     "paid", [[5, NAN], [NAN, NAN], list(numpy.float32([5, NAN])), pandas.Series([5, NAN]).array], ids=range(4)
 )

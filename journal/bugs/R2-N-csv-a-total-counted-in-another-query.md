@@ -8,7 +8,7 @@
 
 **Fix.** The survey hands on the row's fields, which are dropped before the run is stored. `crates/submission/src/totals/` follows the row through the graph: on every way to a result it must be dropped, skipped, or asked for by its label. A stream's later batches get the same test.
 
-**Failed attempts.** Refusing only aggregates that take all rows untested missed filters that the row passes, groups and `count`, and refused sums of a column that the row leaves blank. Demanding the label on every way refuses sound workflows.
+**Failed attempts.** Refusing only aggregates that take all rows untested missed filters that the row passes, groups and `count`, and refused sums of a column that the row leaves blank. Demanding the label on every way refuses sound workflows. The review found that the first form of this fix took `month >= '2024-02'` to ask for `Total 2024`, and let a row without a label make a group; `tests/test_bounds_of_guesses.py` has both.
 
 **Test.** `tests/test_csv_totals.py`, above all `test_a_filter_that_lets_a_total_pass_is_not_excused_by_another` and `test_a_column_that_the_total_leaves_blank_may_be_summed_whole`.
 

@@ -14,3 +14,5 @@ A missing text was refused.
 **Test.** `tests/test_given_columns.py::test_a_missing_value_is_null_however_it_leaves_pandas`.
 
 **Cost.** To give a real NaN takes an array of Arrow or Polars.
+
+The review found that the first fix made integers of `[5, nan]`, and missed 32-bit floats. `test_a_column_with_a_nan_stays_one_of_floats` has both.

@@ -90,6 +90,8 @@ def _as_column(name: str, values: Any) -> Any:
         raise TypeError(f"its column `{name}` is {values!r:.60}; give a list of values, or a list of rows")
     if _is_a(values, "polars", "Series") and values.dtype == sys.modules["polars"].Object:
         values = values.to_list()
+    if _is_a(values, "pandas.arrays", "NumpyExtensionArray") and values.dtype.kind == "f":
+        values = values.to_numpy()
     # A NaN is how pandas hands on a missing value, in `to_dict`, `tolist` and `to_numpy`.
     if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
         return pa.array(sys.modules["numpy"].ma.filled(values, float("nan")), from_pandas=True)
@@ -99,7 +101,13 @@ def _as_column(name: str, values: Any) -> Any:
         values = list(values)
     with _taking(f"the column `{name}`"):
         column = pa.array(values, from_pandas=True)
+    # As in a frame, a NaN makes floats of whole numbers, unless that would round them.
+    if column.null_count and (pa.types.is_integer(column.type) or pa.types.is_null(column.type)):
+        with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
+            column = floats if pa.types.is_floating((floats := pa.array(values)).type) else column
     _require_same(name, values, column)
+    if pa.types.is_floating(column.type):
+        return pa.array(column.to_pylist(), column.type, from_pandas=True)
     return column
 
 

@@ -137,7 +137,7 @@ impl Walk<'_> {
             Relation::Aggregate(_, groups) => {
                 let is_skipped = !groups.calls.is_empty() && groups.calls.iter().all(|it| self.skips(below, it, row));
                 let group = self.projected(below, &groups.keys, row);
-                (!is_skipped || !(groups.keys.is_empty() || self.may_stay_empty())).then_some(group)
+                (!is_skipped || !(groups.keys.is_empty() || self.is_expected)).then_some(group)
             }
             Relation::Top(_, top) if top.limit.is_some() || top.skip > 0 => Some(Row::new()),
             Relation::Unnest(_, lists) => Some(row.clone().into_iter().filter(|(at, _)| !lists.contains(at)).collect()),
@@ -175,7 +175,7 @@ impl Walk<'_> {
         })
     }
 
-    /// Whether the row may have a group or a place in an order, as long as it adds nothing there.
+    /// Whether the row may have a place in an order, as long as it adds nothing there.
     fn may_stay_empty(&self) -> bool {
         self.is_expected || self.label.is_empty()
     }

@@ -164,7 +164,7 @@ impl Walk<'_> {
 
     /// Whether it holds the label against a constant, which its `outcome` shows to fit.
     fn names_label(&self, below: &[NodeId], expr: &Expr, parts: &[Value], outcome: &Value) -> bool {
-        let Some(own) = parts.iter().find(|it| it.source == Source::Label).and_then(Value::text) else { return false };
+        let Some(own) = parts.iter().find(|it| it.has_label(self.label)).and_then(Value::text) else { return false };
         let is_negated = matches!(&expr.kind, ExprKind::Binary(operator, ..) if NEGATIONS.contains(operator));
         let is_part = |text: &str| {
             let mut words = text.split(|it: char| !it.is_alphanumeric()).filter(|it| it.len() >= LEAST_NAME_BYTES);
@@ -175,6 +175,10 @@ impl Walk<'_> {
         outcome.known != Some(is_negated.into())
             && match &expr.kind {
                 ExprKind::InList(..) => is_part(own),
+                ExprKind::Binary(Lt | LtEq | Gt | GtEq, ..) => false,
+                ExprKind::Binary(LikeMatch | NotLikeMatch, ..) if outcome.known.is_none() => {
+                    texts.any(|text| is_part(&text) && own.contains(text.trim_matches('%')))
+                }
                 ExprKind::Binary(Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom, ..) if outcome.known.is_none() => {
                     is_part(own) && texts.any(|text| text == own)
                 }
