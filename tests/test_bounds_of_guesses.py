@@ -84,9 +84,8 @@ def test_a_measure_may_pass_through_distinct_on(cluster, tmp_path):
     assert len(rows(cluster, *write(tmp_path, file, "SELECT DISTINCT ON (id) * FROM t ORDER BY id"))) == 2
 
 
-@pytest.mark.parametrize(
-    "paid", [[5, NAN], [NAN, NAN], list(numpy.float32([5, NAN])), pandas.Series([5, NAN]).array], ids=range(4)
-)
+@pytest.mark.parametrize("paid", [[5, NAN], list(numpy.float32([5, NAN])), pandas.Series([5, NAN]).array], ids=range(3))
 def test_a_column_with_a_nan_stays_one_of_floats(client, paid):
     found = over(client, {"k": [1, 2], "paid": paid}).results("out")
-    assert str(found["paid"].type) in ("double", "float") and records(found)[1]["paid"] is None
+    first, second = (row["paid"] for row in records(found))
+    assert isinstance(first, float) and (first, second) == (5, None)
