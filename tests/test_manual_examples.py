@@ -162,7 +162,7 @@ def test_a_topic(tmp_path):
                 tmp_path,
                 {},
                 "SELECT claim_id, provider_id, amount_cents FROM live",
-                inputs=fragment("inputs", "kafka:"),
+                inputs=fragment("kafka", "kafka:"),
             ),
         ) == [(1, 2, 3)]
 
