@@ -117,10 +117,10 @@ def proxy(s3):
 
 
 @pytest.fixture(scope="session")
-def earlier(request):
-    """The binary of the release before, unless the test names another."""
-    commit = getattr(request, "param", None) or (ROOT / "tests/editions/release-before.txt").read_text().strip()
+def earlier():
+    """The binary of the release before."""
+    commit = (ROOT / "tests/formats/release-before.txt").read_text().strip()
     binary = TARGET / "earlier" / commit / "baton"
     if not binary.exists():
-        pytest.skip(f"`scripts/build-earlier {commit}` has not built that release; it needs the git history")
+        pytest.skip(f"`scripts/build-earlier` has not built {commit}; it needs the git history")
     return binary.resolve()

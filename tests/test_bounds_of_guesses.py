@@ -4,10 +4,7 @@ import numpy
 import pandas
 import pytest
 
-from faults.test_upgraded_tables import fleet_of
-from faults.test_upgrades import upgrade
-from harness.queries import refusal, rows, rows_of, write
-from test_csv_guesses import stream
+from harness.queries import refusal, rows, write
 from test_csv_totals import BLANK, LABELLED, SUM
 from test_given_values import client, over  # noqa: F401
 from test_given_values import rows as records
@@ -54,18 +51,6 @@ def test_a_total_without_a_label_makes_no_group(tmp_path):
 )
 def test_other_ways_leave_a_total_out(sql, cluster, tmp_path):
     assert rows(cluster, *write(tmp_path, LABELLED, sql)) == [(600,)]
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-a-total-counted-in-another-query.md")
-@pytest.mark.parametrize("earlier", ["150da0f5"], indirect=True)
-def test_such_a_stream_outlives_an_upgrade(earlier, tmp_path):
-    workflow, data = stream(tmp_path / "run", [LABELLED["t.csv"]] * 2, NOT_IN)
-    (data / "2/_SUCCESS").unlink()
-    with fleet_of(earlier, tmp_path) as fleet:
-        fleet.wait_for_version(run := fleet.submit(workflow, data), 1)
-        upgrade(fleet, fleet.workers)
-        (data / "2/_SUCCESS").touch()
-        assert rows_of(fleet, run) == [(600,), (600,)]
 
 
 def test_a_blank_total_is_still_asked_for_once_a_column_is_added(cluster, tmp_path):

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Goes up when workers send, store or compute something that the release before does not understand.
-pub const FEATURE_LEVEL: u16 = 14;
+pub const FEATURE_LEVEL: u16 = 15;
 /// That of commit a42355aa. Commit ab9d6347 has 12, and 150da0f5 has 13.
 const OLDEST_LEVEL: u16 = 11;
 const LOOK_GAP: Duration = Duration::from_secs(2);

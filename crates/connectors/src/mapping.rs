@@ -2,10 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
-
-use crate::{File, Snapshot, source::parse_as_delta};
 
 /// By default every file has each column, under its own name. It may have others too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,40 +34,6 @@ impl StoredColumn {
     pub fn has_namesake(&self) -> bool {
         self.aliases.contains(&self.name)
     }
-
-    /// In any file, editions 1 and 2 find the same values for such a column, or edition 2 refuses the file.
-    fn is_plain(&self) -> bool {
-        !self.has_namesake() && self.default.is_none() && self.children.iter().all(Self::is_plain)
-    }
-}
-
-impl Snapshot {
-    /// Of a lake table: whether it has none of the names and defaults that editions 1 and 2 read differently.
-    pub fn is_plain_table(&self) -> bool {
-        self.mapping.stored.iter().flatten().all(StoredColumn::is_plain)
-    }
-
-    /// The first edition that finds and reads the partition values of these `files` of it as this one does.
-    pub fn edition_of_partitions<'a>(&self, files: impl Iterator<Item = &'a File>) -> u32 {
-        let Some(table) = &self.table else { return 0 };
-        let (schema, is_iceberg) = (self.schema(), table.format == "iceberg");
-        let is_rounded =
-            |value: f64| f64::from(value as f32) == value && (value as f32).to_string() != value.to_string();
-        let edition = |(name, value): &(String, Option<String>)| {
-            match (value, schema.field_with_name(name).map(|field| field.data_type())) {
-                // It may stand for a value that was not found.
-                (None, _) if is_iceberg && !is_avro_name(name) => 2,
-                (Some(value), Ok(DataType::Float64)) if is_iceberg && value.parse().is_ok_and(is_rounded) => 3,
-                (Some(value), Ok(data_type)) if parse_as_delta(value, data_type).is_none() => 2,
-                _ => 0,
-            }
-        };
-        BTreeSet::from_iter(files.flat_map(|file| &file.part.partition)).into_iter().map(edition).max().unwrap_or(0)
-    }
-}
-
-fn is_avro_name(name: &str) -> bool {
-    !name.starts_with(|it: char| it.is_ascii_digit()) && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
 }
 
 /// Whether two names of columns differ at most in their capitals.

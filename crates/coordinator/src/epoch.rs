@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
-use baton_submission::{Definition, EDITION, NoPlan, Submission};
+use baton_submission::Submission;
 use futures::{
     TryStreamExt,
     future::{join, try_join_all},
@@ -131,8 +131,6 @@ impl Coordinating<'_> {
         let layout = sharding::layout_of_run(&record, fallback);
         let is_piecemeal = fallback == Some(Fallback::Piecemeal);
         let is_tight = is_piecemeal || sharding::is_tight(service, submission, &layout, self.worker_group);
-        // A replay is kept only if it gives the very rows that were saved, so any release may try one.
-        let edition = if replay.is_some() { EDITION } else { submission.definition.edition };
         let start = Start {
             run: record.run.clone(),
             crash_scope: self.crash_scope.clone(),
@@ -140,7 +138,7 @@ impl Coordinating<'_> {
             fence: self.lease.fence,
             worker_group: self.worker_group.to_vec(),
             coordinator: self.rank,
-            definition: Definition { edition, ..submission.definition.clone() },
+            definition: submission.definition.clone(),
             copies: submission.inputs.iter().map(|input| input.copy()).collect(),
             copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
             demand: submission.demand.clone(),
@@ -166,17 +164,6 @@ impl Coordinating<'_> {
         };
         let began = Instant::now();
         let (executor, holdings) = self.start_worker_group(start).await?;
-        let halt = |cause: String| Outcome::RetryableFailure(self.rank, RetryableFailure::Halted(cause));
-        submission.check_continuation(&executor.plan.graph, &head).map_err(|cause| halt(cause.to_string()))?;
-        if replay.is_none() {
-            let (root, copies) = (executor.data_root(), (&service.store, &record.run));
-            submission.check_partitions(root, copies, &executor.plan.graph, head.version).await.map_err(|error| {
-                match error.is_transient() {
-                    true => Outcome::RetryableFailure(self.rank, RetryableFailure::Unreadable(error.summary())),
-                    false => halt(NoPlan::OtherRelease(error.summary()).to_string()),
-                }
-            })?;
-        }
         let start_time = began.elapsed();
         let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
         let work =

@@ -111,12 +111,6 @@ impl Captor for Capturing<'_> {
         &self.worker.clearance
     }
 
-    async fn edition(&mut self) -> Result<u32, Refusal> {
-        let level = self.worker.parts.membership.newest_level().await.map_err(unavailable)?;
-        // Each level has its own edition.
-        Ok(baton_submission::EDITION - u32::from(baton_cluster::FEATURE_LEVEL.saturating_sub(level)))
-    }
-
     fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>) {
         if let Some(Service::Postgres(table)) = &spec.service {
             self.tables.push((table.clone(), earlier.map(|snapshot| snapshot.schema().clone())));

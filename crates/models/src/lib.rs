@@ -156,12 +156,6 @@ impl Forest {
         };
         Ok(Self { digest: Digest::of(file).0, ..forest })
     }
-
-    /// Whether it is only trees and listed categories, with nothing that a workflow must settle and no number for what is missing.
-    pub fn is_plain(&self) -> bool {
-        let is_listed = |it: &Feature| matches!(it.labels, None | Some(Labels::Texts(_) | Labels::Numbers(_)));
-        matches!(self.library, Library::LightGbm | Library::XgBoost) && self.features.iter().all(is_listed)
-    }
 }
 
 impl PartialEq for Forest {

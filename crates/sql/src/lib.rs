@@ -9,7 +9,6 @@ mod algebra;
 mod compile;
 mod dialects;
 mod doubts;
-mod edition;
 mod file;
 mod kernels;
 mod lower;
@@ -28,7 +27,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
 pub use crate::{
-    edition::{Changed, EDITION, Edition},
     file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS},
     params::with_settings,
     predicate::Predicates,

@@ -11,7 +11,7 @@
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `pinning`, `reach`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
-//! | `edition/` | whether a run of an earlier release means the same in this one |
+//! | `edition` | which runs this release computes |
 //! | `used_columns` | which columns a refreshed input must not lose |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
@@ -41,13 +41,13 @@ mod tuning;
 mod used_columns;
 mod values;
 
-pub use baton_sql::{EDITION, ONLY_STARTS, type_name};
+pub use baton_sql::{ONLY_STARTS, type_name};
 
 pub use crate::{
     cache::Submissions,
     derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
-    edition::applies_frozen_rules_that_differ,
+    edition::EDITION,
     kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::{Captor, Groups},

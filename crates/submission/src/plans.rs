@@ -54,12 +54,15 @@ pub struct Plans {
 /// Why a worker has no plan for a workflow that was accepted.
 #[derive(Debug, thiserror::Error)]
 pub enum NoPlan {
-    /// It does not compile here, or would mean something else, for this reason.
+    /// It is of another edition.
     #[error(
-        "the workflow was accepted by another release of Baton, and cannot go on in this one: {0}. Its saved versions \
-         stay readable; see CHANGELOG.md, cancel the run and submit it again"
+        "the run was submitted to another release of Baton, in which its workflow may have meant something else; to go on, \
+         fork it at its last version"
     )]
-    OtherRelease(String),
+    OtherRelease,
+    /// It does not compile here, for this reason.
+    #[error("the workflow was accepted by another build of Baton, and does not compile in this one: {0}")]
+    Invalid(String),
     /// The worker was short of memory.
     #[error("too little room for planning: {0}")]
     NoRoom(#[from] Shortage),
@@ -105,7 +108,7 @@ impl Plans {
                     workflow: request.workflow.clone(),
                     data: request.data.clone(),
                     params,
-                    edition: baton_sql::EDITION,
+                    edition: crate::EDITION,
                     inputs,
                     ..Definition::default()
                 };
@@ -185,6 +188,9 @@ impl Plans {
         account: &Arc<Account>,
         definition: &Definition,
     ) -> Result<Arc<Graph>, NoPlan> {
+        if !definition.is_of_this_edition() {
+            return Err(NoPlan::OtherRelease);
+        }
         let definition = as_compiled(definition);
         let compile = || {
             let definition = definition.clone();
@@ -192,7 +198,7 @@ impl Plans {
         };
         get_or_make(&self.compiled.get(key_of(&definition)).graph, compile)
             .await?
-            .map_err(|errors| NoPlan::OtherRelease(errors.into_iter().map(|it| it.cause).next().unwrap_or_default()))
+            .map_err(|errors| NoPlan::Invalid(errors.into_iter().map(|it| it.cause).next().unwrap_or_default()))
     }
 
     async fn compute<T: Send + 'static>(

@@ -20,9 +20,6 @@ pub trait Captor: Send {
     /// What that client may use.
     fn clearance(&self) -> &Clearance;
 
-    /// The newest edition that every worker of the cluster can compute.
-    async fn edition(&mut self) -> Result<u32, Refusal>;
-
     /// Tells of an input that will be captured, before any is. If it is being refreshed, it was `earlier` until now.
     fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>);
 

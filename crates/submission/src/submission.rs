@@ -19,13 +19,13 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{EDITION, Edition, InputFacts, InputPath, Workflow};
-use baton_types::{Service, Suspicion, TotalsRow, TotalsTest};
+use baton_sql::{InputFacts, InputPath, Workflow};
+use baton_types::{Service, TotalsRow, TotalsTest};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Captor, KeptTypes, Plans, Summary, Tuning, demand,
-    dry_run::{self, InEdition, VettedPredicates},
+    Basis, Captor, EDITION, KeptTypes, Plans, Summary, Tuning, demand,
+    dry_run::{self, VettedPredicates},
     filters,
     pinning::{self, Pinning},
     reach::Reach,
@@ -58,7 +58,7 @@ pub struct Definition {
     /// The value of each of its parameters, also of those that have their defaults.
     #[serde(default)]
     pub params: Params,
-    /// The [`EDITION`] of the cluster when it was submitted, or its parent was.
+    /// The [`EDITION`] of the release that accepted it.
     #[serde(default)]
     pub edition: u32,
     /// Without their files, which go only to the workers that read them.
@@ -160,11 +160,7 @@ impl Stored for Submission {
 
     const VERSION: u8 = 2;
 
-    /// Both have the same fields. Edition 1 reads only the first, and takes any later edition for its own.
-    fn version(&self) -> u8 {
-        if self.definition.edition < 3 { 1 } else { 2 }
-    }
-
+    /// Both have the same fields.
     fn upgrade(old: baton_protocol::stored::Older<'_>) -> Result<Self, baton_protocol::codec::Malformed> {
         old.read()
     }
@@ -215,14 +211,6 @@ impl Definition {
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
         self.drop_quotes();
-        // Those of edition 3 would refuse more for these.
-        if self.edition < 4 {
-            self.inputs.iter_mut().for_each(|input| input.doubts.retain(|doubt| !doubt.is_about_order()));
-        }
-        // The workers of edition 1 cannot decode these. The queries have been checked against them.
-        if self.edition < 2 {
-            self.inputs.iter_mut().for_each(|input| input.doubts.retain(|doubt| !doubt.is_certain()));
-        }
     }
 
     pub(crate) fn drop_quotes(&mut self) {
@@ -290,23 +278,15 @@ impl Definition {
         let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));
         let mut graph =
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
-        self.check_edition(&workflow, &graph)?;
-        let describe = |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(changed.to_string()).to_string();
-        let exprs = graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut());
-        exprs.for_each(|expr| Edition(self.edition).halt_at_changed_rows(expr, describe));
         self.watch_totals(&mut graph);
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             let spec = Arc::make_mut(&mut input.spec);
             (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());
             spec.accepted.habits = if input.is_stream { pinned.habits() } else { Default::default() };
-            spec.accepted.lacks_signs = self.edition < 2 && spec.accepted.signs.is_empty();
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
-        Ok(Arc::new(Graph {
-            predicates: Arc::new(VettedPredicates(InEdition(workflow.predicates(), Edition(self.edition)))),
-            ..graph
-        }))
+        Ok(Arc::new(Graph { predicates: Arc::new(VettedPredicates(workflow.predicates())), ..graph }))
     }
 }
 
@@ -363,7 +343,6 @@ impl Submission {
         {
             captor.announce(&input.spec, parent.and_then(|parent| parent.inputs.get(at)));
         }
-        let edition = captor.edition().await?;
         let groups = Groups::Known(captor.clearance().groups.as_deref().map(Vec::from));
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
@@ -375,16 +354,7 @@ impl Submission {
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
-        definition.edition = edition;
         basis.iter().for_each(|basis| basis.shape(&mut definition));
-        // The workers of edition 2 cannot decode the one, and would refuse more for the other.
-        for input in definition.inputs.iter_mut().filter(|_| definition.edition < 3) {
-            input.doubts.retain(|doubt| doubt.suspicion != Suspicion::Padded && !doubt.is_passed_on());
-        }
-        // Until edition 4 these are texts like any other, also in a run's refreshes.
-        for input in definition.inputs.iter_mut().filter(|_| definition.edition < 4) {
-            input.doubts.retain(|doubt| !doubt.is_of_ordered_category());
-        }
         let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
         let mut reaches = Reach::of_inputs(&summary);
         for params in other_params {
@@ -395,11 +365,6 @@ impl Submission {
         let pinning = Pinning { plans, root, paths: &paths, earlier: &earlier, reaches: &reaches, table_bytes };
         let summary = pinning.pin(&mut definition, &mut inputs, scopes, summary, &mut cleared).await?;
         definition.drop_values(&summary);
-        // The workers of edition 3 would show the queries all columns.
-        if let Some(at) = definition.inputs.iter().position(|input| edition < 4 && input.projection().is_some()) {
-            let cause = "has other columns than before, which needs every worker to be upgraded or forgotten";
-            return Err(Refusal::Unavailable(format!("`{}` {cause}", paths[at].name)));
-        }
 
         let Summary { rows, footprint_bytes, .. } = summary;
         let demand = demand::demand(request, &summary, tuning, &root.inputs.fleet.known());

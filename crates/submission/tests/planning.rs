@@ -11,7 +11,8 @@ use baton_submission::Definition;
 fn each_part_of_planning_ends_early_if_nobody_waits_for_it() {
     let workflow =
         "loop: {iterations: 1}\nstate: {z: {start: SELECT 1 AS v, next: SELECT v + 1 FROM z}}\nsinks: {o: {from: z}}";
-    let definition = Definition { workflow: workflow.into(), edition: baton_sql::EDITION, ..Definition::default() };
+    let definition =
+        Definition { workflow: workflow.into(), edition: baton_submission::EDITION, ..Definition::default() };
     let graph = definition.compile().unwrap();
     let sizing = Sizing {
         workers: 2,

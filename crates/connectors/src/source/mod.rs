@@ -14,7 +14,7 @@ use arrow::{
     datatypes::{Schema, SchemaRef},
 };
 
-pub(crate) use self::files::{constant_in, decode, join, parse_as_delta, parse_constant, position_in};
+pub(crate) use self::files::{constant_in, decode, join, parse_constant, position_in};
 use crate::{
     ColumnMapping, File, InputError, InputSpec, TableVersion, confine,
     error::Result,

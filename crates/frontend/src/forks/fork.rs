@@ -44,7 +44,6 @@ impl Worker {
         let graph = child.graph.clone();
         let (submission, summary, _) = &mut child.checked;
         summary.destinations.retain(|_| fork.deliver);
-        self.check_partitions(&parent, submission, &graph, fork.version).await?;
         let mut given = Vec::new();
         for (name, rows) in &fork.state {
             given.push(self.while_it_fits(submission.state_rows(&parts.plans, self.turn(), (name, rows))).await??);
@@ -52,14 +51,10 @@ impl Worker {
 
         let wanted = Wanted { states: parent.graph.in_flight, carried: !parent.graph.carried.is_empty() };
         let checkpoint = self.checkpoint_at(&parent, fork.version, wanted, &fork.owner).await?;
-        parent.check_checkpoint(&parent.graph, &checkpoint.head)?;
         let mut checkpoint = checkpoint.for_tables_of(&parent.graph, &child.graph);
         for state in &mut checkpoint.head.pending {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
-        }
-        if baton_submission::applies_frozen_rules_that_differ(&child.graph, &checkpoint.head) {
-            self.require_upgrade().await?;
         }
         let (mut record, mut submission) = self.inherit(&parent, child, (&entry, quote)).await?;
         record.facts.request = digest;

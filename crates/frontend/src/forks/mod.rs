@@ -54,33 +54,7 @@ pub(crate) struct LoadedRun {
     pub graph: Arc<Graph>,
 }
 
-impl LoadedRun {
-    /// See [`Submission::check_checkpoint`].
-    fn check_checkpoint(&self, graph: &Graph, head: &baton_protocol::checkpoint::Head) -> Result<(), Refusal> {
-        self.submission.check_checkpoint(graph, head).map_err(|cause| Refusal::Invalid(cause.to_string()))
-    }
-}
-
 impl Worker {
-    /// See [`Submission::check_partitions`]. The `child` has its inputs' copies from its `parent`.
-    async fn check_partitions(
-        &self,
-        parent: &LoadedRun,
-        child: &Submission,
-        graph: &Graph,
-        base: Version,
-    ) -> Result<(), Refusal> {
-        let root =
-            baton_inputs::DataRoot { inputs: &self.parts.inputs, name: &child.definition.data, turn: self.turn() };
-        let holder = parent.submission.inheritance.lender.as_ref().unwrap_or(&parent.record.run);
-        child.check_partitions(root, (&self.parts.store, holder), graph, base).await.map_err(|error| {
-            match error.is_transient() {
-                true => Refusal::Unavailable(error.to_string()),
-                false => Refusal::Invalid(error.to_string()),
-            }
-        })
-    }
-
     /// The run with this id, if it has this `uid`. With none, it is the one that is meant from now on.
     pub(crate) async fn load_run(&self, id: &str, uid: &mut Option<String>) -> Result<LoadedRun, Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
@@ -93,7 +67,7 @@ impl Worker {
     pub(crate) async fn graph_of(&self, submission: &Submission) -> Result<Arc<Graph>, Refusal> {
         self.compile(submission).await?.map_err(|error| match error {
             NoPlan::NoRoom(_) => Refusal::Unavailable(error.to_string()),
-            NoPlan::OtherRelease(_) => Refusal::Invalid(error.to_string()),
+            NoPlan::OtherRelease | NoPlan::Invalid(_) => Refusal::Invalid(error.to_string()),
         })
     }
 

@@ -13,7 +13,7 @@ use baton_protocol::{
     record::RunRecord,
     view::{Phase, Refusal, Submit},
 };
-use baton_submission::ONLY_STARTS;
+use baton_submission::{EDITION, ONLY_STARTS};
 use tokio::time::{sleep, timeout};
 
 use super::{Descent, Kinship, LoadedRun, handover::Checkpoint};
@@ -53,7 +53,8 @@ impl Worker {
         let only_starts = *queries == [ONLY_STARTS];
         // What is read anew may differ each time.
         let nonce = (only_starts || !refresh.is_empty()).then(|| parts.fleet.host.runtime.random());
-        let digest = Digest::of(&codec::encode(&(parent.record.facts.submission, stops_after, queries, owner, nonce)));
+        let key = (parent.record.facts.submission, stops_after, queries, owner, nonce, EDITION);
+        let digest = Digest::of(&codec::encode(&key));
         let id = format!("{PREFIX}{digest}");
         let entry = parts.registry.get(&id).await.map_err(unavailable)?;
         if entry.live().is_none() {
@@ -63,8 +64,6 @@ impl Worker {
             let child = self.conceive(parent, request, Descent { kinship, base, refresh: refresh.into() }).await?;
             let graph = child.graph.clone();
             let checkpoint = checkpoint(graph.clone()).await?;
-            parent.check_checkpoint(&graph, &checkpoint.head)?;
-            self.check_partitions(parent, &child.checked.0, &graph, base).await?;
             let (mut record, mut submission) = self.inherit(parent, child, (&entry, Quote::default())).await?;
             record.facts.request = digest;
             if base > 0 {

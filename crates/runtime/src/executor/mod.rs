@@ -190,7 +190,9 @@ pub enum NotJoined {
 impl From<NotJoined> for RetryableFailure {
     fn from(error: NotJoined) -> Self {
         match error {
-            NotJoined::NoPlan(baton_submission::NoPlan::OtherRelease(_)) => Self::Halted(error.to_string()),
+            NotJoined::NoPlan(baton_submission::NoPlan::OtherRelease | baton_submission::NoPlan::Invalid(_)) => {
+                Self::Halted(error.to_string())
+            }
             _ => Self::Local(error.to_string()),
         }
     }

@@ -273,12 +273,7 @@ pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -
     let root = executor.host.runtime.locate(&executor.start.definition.data);
     baton_connectors::share_buckets(executor.fleet.known().len());
     let reader = baton_connectors::read(&root, &split, &input.spec, mapping, &input.schema, columns, &input.pruned_by);
-    let edition = executor.start.definition.edition;
-    let fault = move |error| match error {
-        // Earlier editions took the folder's value.
-        baton_connectors::InputError::Shadowed { .. } if edition < 3 => Fault::halted(&name, &error),
-        _ => Fault::of_read(&name, &split, error),
-    };
+    let fault = move |error| Fault::of_read(&name, &split, error);
     match reader {
         Ok(reader) => Box::new(reader.or_from(copy).map(move |rows| match rows {
             Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),

@@ -108,7 +108,7 @@ impl Fault {
     }
 
     /// An error about the input with this name that pauses the run.
-    pub(crate) fn halted(name: &str, error: &InputError) -> Self {
+    fn halted(name: &str, error: &InputError) -> Self {
         Self::RetryableFailure(RetryableFailure::Halted(format!("input `{name}`: {}", error.summary())))
     }
 

@@ -64,14 +64,6 @@ impl Kernel {
         })
     }
 
-    /// The same, but where this one fails for a row, it pauses the run for that `cause`.
-    pub fn halting(&self, cause: String) -> Self {
-        let compute = self.compute.clone();
-        Self::new(format!("halting[{}]", self.name), self.result.clone(), move |arguments| {
-            compute(arguments).map_err(|_| DataFusionError::External(EvalError::Halted(cause.clone()).into()))
-        })
-    }
-
     /// The call, for DataFusion's plan.
     pub fn call(self, arguments: Vec<datafusion_expr::Expr>) -> datafusion_expr::Expr {
         ScalarUDF::from(self).call(arguments)

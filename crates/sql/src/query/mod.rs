@@ -40,7 +40,7 @@ pub use declarations::{Declarations, FunctionText};
 pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
 pub use long_numbers::{from_digits, is_padded};
 pub use names::{SetOperation, path_of, separate_path, with_fields};
-pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for, written_expression, written_query};
+pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
 pub use rewrite::written_interval;
 pub use rounding::is_rounding;
 pub use survey::{Mention, Survey};

@@ -61,21 +61,6 @@ pub(super) fn parse_body(sql: &str, declared: &Declarations) -> Result<(ast::Exp
     Ok((syntax, survey))
 }
 
-/// A query just as it is written.
-pub fn written_query(sql: &str) -> Option<Box<ast::Query>> {
-    parse(sql, "", Parser::parse_query).ok().map(with_names_restored)
-}
-
-/// An expression just as it is written.
-pub fn written_expression(sql: &str) -> Option<ast::Expr> {
-    parse(sql, "", Parser::parse_expr).ok().map(with_names_restored)
-}
-
-fn with_names_restored<T: ast::VisitMut>(mut syntax: T) -> T {
-    restore_names(&mut syntax);
-    syntax
-}
-
 /// Puts in the functions and the parameters, and checks the result.
 fn complete(syntax: &mut (impl ast::Visit + ast::VisitMut), declared: &Declarations) -> Result<Survey, Vec<SqlError>> {
     let mut survey = Survey::of(syntax, declared)?;

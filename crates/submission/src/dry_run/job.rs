@@ -149,7 +149,6 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
     let graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
-    definition.check_edition(&workflow, &graph)?;
     if let Some((input, doubt)) = definition.counted_totals(&graph) {
         let InputPath { name, line, column, .. } = &workflow.inputs()[input];
         let cause = format!("input `{name}`: {}", doubt.cause());
@@ -191,9 +190,9 @@ fn state_rows(
     table: usize,
     rows: &StateRows,
 ) -> Result<Result<Bytes, String>, Vec<Diagnostic>> {
-    let (workflow, edition) = (definition.parse()?, baton_sql::Edition(definition.edition));
+    let workflow = definition.parse()?;
     let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
-    graph.predicates = Arc::new(super::InEdition(workflow.predicates(), edition));
+    graph.predicates = Arc::new(workflow.predicates());
     Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
 }
 

@@ -29,11 +29,7 @@ use self::job::{Job, Progress};
 use crate::Definition;
 
 pub use self::job::{DRY_RUN_TASK, Summary};
-pub(crate) use self::{
-    job::Needs,
-    predicates::{InEdition, VettedPredicates},
-    queue::DryRuns,
-};
+pub(crate) use self::{job::Needs, predicates::VettedPredicates, queue::DryRuns};
 
 /// For compiling one workflow and making all its trial plans.
 const LIMITS: Limits =

@@ -20,13 +20,9 @@ use super::{DRY_RUN_TASK, job::Job};
 const LIMITS: Limits =
     Limits { memory_bytes: 128 << 20, processor_time: Some(Duration::from_secs(3)), may_yield: true };
 
-/// Parses predicates as [`Predicates`] does, if they mean what they did in the run's edition.
+/// Parses predicates as [`Predicates`] does, after a dry run of those that are not simple.
 #[derive(Debug)]
-pub(crate) struct InEdition(pub Predicates, pub baton_sql::Edition);
-
-/// The same, after a dry run of those that are not simple.
-#[derive(Debug)]
-pub(crate) struct VettedPredicates(pub InEdition);
+pub(crate) struct VettedPredicates(pub Predicates);
 
 /// Predicates, and the columns that they may name.
 #[derive(Serialize, Deserialize)]
@@ -39,24 +35,13 @@ pub(super) struct NewPredicates {
     tables: Vec<Option<String>>,
 }
 
-impl PredicateParser for InEdition {
-    fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        let mut condition = self.0.parse(text, scope)?;
-        let halt =
-            |changed: baton_sql::Changed| crate::NoPlan::OtherRelease(format!("in a rule, {changed}")).to_string();
-        self.1.admit_predicate(&self.0, text, &condition).map_err(|changed| EvalError::Halted(halt(changed)))?;
-        self.1.halt_at_changed_rows(&mut condition, halt);
-        Ok(condition)
-    }
-}
-
 impl PredicateParser for VettedPredicates {
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
         self.0.parse(text, scope)
     }
 
     fn is_simple(&self, text: &str, scope: &[ScopeColumn]) -> bool {
-        self.0.0.is_simple(text, scope)
+        self.0.is_simple(text, scope)
     }
 
     /// Each version gets a dry run of its own, which goes on from the predicate at which the last one met its limits.
@@ -68,11 +53,8 @@ impl PredicateParser for VettedPredicates {
         }
         let mut rest = &doubtful[..];
         while !rest.is_empty() && baton_sandbox::is_available() {
-            let job = Job::Predicates(NewPredicates::new(
-                rest.iter().map(|&at| texts[at].into()).collect(),
-                &self.0.0,
-                scope,
-            ));
+            let job =
+                Job::Predicates(NewPredicates::new(rest.iter().map(|&at| texts[at].into()).collect(), &self.0, scope));
             let mut progress = Vec::new();
             let outcome =
                 baton_sandbox::call_with_progress(DRY_RUN_TASK, LIMITS, &codec::encode(&job), &mut |report| {

@@ -30,7 +30,7 @@ pub(crate) fn parse_constant(text: &str, data_type: &DataType) -> Option<ArrayRe
 }
 
 /// The same, only as Delta writes that very type.
-pub(crate) fn parse_as_delta(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+fn parse_as_delta(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     let data_type = delta_kernel::schema::DataType::try_from_arrow(data_type).ok()?;
     data_type.as_primitive_opt()?.parse_scalar(text).ok().filter(|it| !it.is_null())?.to_array(1).ok()
 }

@@ -13,7 +13,7 @@ mod walk;
 use self::glob::Glob;
 pub(crate) use self::{
     assembled::{constant_in, decode, position_in},
-    constants::{parse_as_delta, parse_constant},
+    constants::parse_constant,
     names::join,
 };
 use super::{

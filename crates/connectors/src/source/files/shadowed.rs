@@ -15,17 +15,14 @@ use parquet::file::metadata::ParquetStatisticsPolicy;
 
 use super::names;
 use crate::{
-    BATCH_ROWS, File, InputCopy, InputError, InputSpec, Snapshot,
+    BATCH_ROWS, File, InputError, InputSpec,
     error::Result,
     file::Layout,
     format::{self, Opener, parquet::Footer},
-    source::{self, Wanted},
+    source::Wanted,
     split::Piece,
-    store::{OpenFile, copy},
+    store::OpenFile,
 };
-
-/// After so many pinned files, a difference or an outage ends their comparison.
-const FILES_AT_ONCE: usize = 64;
 
 /// For each of the `stored` columns that is shadowed, the first of the `files` in which it is.
 pub(super) fn survey(
@@ -49,46 +46,6 @@ pub(super) fn check(file: &File, open: &Arc<OpenFile>, wanted: &Wanted) -> Resul
     let is_wanted = |name: &str| wanted.columns.iter().any(|&column| wanted.schema.field(column).name() == name);
     let found = find(file, || Ok(open.clone()), &wanted.spec, is_wanted)?;
     found.first().map_or(Ok(()), |column| Err(InputError::Shadowed { path: file.path.clone(), column: column.clone() }))
-}
-
-impl Snapshot {
-    /// For `files` that were pinned without a comparison: refuses the first in which one of these `columns` is shadowed.
-    /// A file that is gone, both from the `root` and from the input's `copy`, shows nothing.
-    pub fn compare_partitions(
-        &self,
-        (root, copy): (&str, Option<&Arc<dyn InputCopy>>),
-        spec: &InputSpec,
-        files: &[File],
-        columns: &[String],
-    ) -> Result<()> {
-        let source = source::open(root)?;
-        let (Some(opener), Some(first)) = (source.store().map(Opener::Store), files.first()) else { return Ok(()) };
-        for (level, column) in first.part.partition_columns().enumerate() {
-            let differs = |file: &File| {
-                Folder { file, spec, column, text: file.part.partition[level].1.as_deref() }
-                    .differs_as_pinned(&opener, copy)
-            };
-            let is_in_no_file =
-                || !self.is_optional(column) && matches!(differs(first), Err(InputError::Columns { .. }));
-            if !columns.iter().any(|it| it == column) || asks_for_folders(spec, column) || is_in_no_file() {
-                continue;
-            }
-            for files in files.chunks(FILES_AT_ONCE) {
-                for (file, differs) in files.iter().zip(opener.map(files, 8, differs)) {
-                    match differs {
-                        Ok(true) => {
-                            return Err(InputError::Shadowed { path: file.path.clone(), column: column.into() });
-                        }
-                        // It may have been archived, and the run does not need it.
-                        Err(InputError::Denied { .. }) if file.is_pruned() => {}
-                        Err(error) if error.is_transient() => return Err(error),
-                        _ => {}
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
 }
 
 fn asks_for_folders(spec: &InputSpec, column: &str) -> bool {
@@ -129,24 +86,6 @@ struct Folder<'a> {
 }
 
 impl Folder<'_> {
-    fn differs_as_pinned(&self, opener: &Opener, copy: Option<&Arc<dyn InputCopy>>) -> Result<bool> {
-        let open = match copy.filter(|_| !self.file.is_pruned()) {
-            Some(copy) => copy::open(copy, self.file).map(Arc::new),
-            None => opener.open(self.file),
-        };
-        match open.and_then(|open| self.differs(&open)) {
-            // In a folder, no pin covers a pruned file or a column that was left out. The file's size must do for those.
-            Err(error)
-                if !opener.is_remote() && (self.file.is_pruned() || error == InputError::left_out(&self.file.path)) =>
-            {
-                let mut file = self.file.clone();
-                file.forget_pin();
-                self.differs(&opener.open(&file)?)
-            }
-            outcome => outcome,
-        }
-    }
-
     /// Whether the file has another value. A NULL is none.
     fn differs(&self, open: &Arc<OpenFile>) -> Result<bool> {
         let mut stored = DataType::Utf8;

@@ -1,1 +1,0 @@
-"""What earlier releases gave for thousands of expressions, and what this one gives."""
