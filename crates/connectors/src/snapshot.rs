@@ -50,6 +50,9 @@ pub struct Snapshot {
     /// It is 0 in disk format 8.
     #[serde(default)]
     pub(crate) lineage: u128,
+    /// The columns that are read as text, though their source compares them in a way of its own.
+    #[serde(default)]
+    pub unlike_text: Vec<baton_types::UnlikeText>,
     /// Inputs with the same affinity are likely to have most of their files in common, so they are best read by the same workers.
     #[serde(default)]
     pub affinity: u128,
@@ -336,6 +339,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         ranges,
         sorted_columns,
         lineage,
+        unlike_text: survey.unlike_text,
         affinity: fingerprint((lineage, path.trim_end_matches('/'))),
         fingerprint: 0,
         column_fingerprints: Vec::new(),

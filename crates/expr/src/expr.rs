@@ -113,10 +113,6 @@ pub struct ScopeColumn {
     /// Set if the plan has computed this expression of the other columns ahead. Such a column has no name. A predicate
     /// reads it wherever it has that very expression.
     pub stands_for: Option<Expr>,
-    /// Set if its values come from an input column whose type is in doubt.
-    pub doubt: Option<Arc<baton_types::Doubt>>,
-    /// What its type leaves open.
-    pub subtype: baton_types::Subtype,
 }
 
 /// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
@@ -139,19 +135,12 @@ pub trait PredicateParser: Debug + Send + Sync {
 impl ScopeColumn {
     /// A column of a query's `FROM`.
     pub fn new(table: Option<String>, name: String, data_type: DataType) -> Self {
-        Self { table, name, data_type, stands_for: None, doubt: None, subtype: Default::default() }
+        Self { table, name, data_type, stands_for: None }
     }
 
     /// The value of a fixed part of some predicates.
     pub fn standing_for(part: Expr) -> Self {
-        Self {
-            table: None,
-            name: String::new(),
-            data_type: part.data_type.clone(),
-            stands_for: Some(part),
-            doubt: None,
-            subtype: Default::default(),
-        }
+        Self { table: None, name: String::new(), data_type: part.data_type.clone(), stands_for: Some(part) }
     }
 }
 

@@ -9,14 +9,12 @@ use arrow::{
 use async_trait::async_trait;
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
-    Version,
     access::{Clearance, Sources},
     delivery::{is_written_by_runs, variable},
-    record::RunRecord,
     view::{Read, Refusal},
 };
 use baton_submission::Captor;
-use baton_types::{ConnectedTable, Doubt, Service, Subtype, unpadded};
+use baton_types::{ConnectedTable, Service, UnlikeText};
 
 use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
 
@@ -36,7 +34,7 @@ pub trait Readable: Send + Sync {
 #[async_trait]
 pub trait Reading: Send {
     /// Begins to read a table, and gives its columns. Where the database leaves a type open, the `earlier` one is kept if it can be.
-    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<Doubt>), Refusal>;
+    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<UnlikeText>), Refusal>;
 
     /// Its next rows.
     async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal>;
@@ -78,27 +76,6 @@ impl Worker {
         Err(if is_known { Refusal::Unavailable(lack) } else { Refusal::Invalid(lack) })
     }
 
-    /// Those that a run's inputs pass on to this `table` of its output, which has these `columns`.
-    async fn doubts_of(
-        &self,
-        record: &RunRecord,
-        version: Version,
-        table: &str,
-        columns: &Schema,
-    ) -> Result<Vec<Doubt>, Refusal> {
-        let submission = self.parts.coordinator.submission_at(record, version).await.map_err(Refusal::Unavailable)?;
-        if submission.definition.inputs.iter().all(|input| input.doubts.is_empty()) {
-            return Ok(Vec::new());
-        }
-        let graph = match self.graph_of(&submission).await {
-            // What an earlier release has saved stays readable, though its workflow is refused.
-            Err(Refusal::Invalid(_)) => return Ok(Vec::new()),
-            graph => graph?,
-        };
-        let doubts = graph.doubts.get(table).into_iter().flatten().zip(columns.fields());
-        Ok(doubts.filter_map(|(doubt, column)| doubt.as_ref()?.passed_on(&record.run.id, column.name())).collect())
-    }
-
     async fn add_rows(&self, mut capture: Capture, rows: Decode) -> Result<Capture, Refusal> {
         self.compute(move || capture.push(&rows().map_err(Refusal::Invalid)?).map(|()| capture).map_err(invalid))
             .await?
@@ -118,15 +95,16 @@ impl Captor for Capturing<'_> {
     }
 
     async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal> {
-        let (capture, version, doubts) = match &spec.service {
-            Some(Service::Postgres(table)) => {
-                self.of_database(spec, table).await.map(|(rows, doubts)| (rows, None, doubts))?
+        let ((capture, unlike_text), version) = match &spec.service {
+            Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
+            Some(Service::Run { id, table }) => {
+                let (capture, version) = self.of_run(spec, id, table, sources).await?;
+                ((capture, Vec::new()), Some(version))
             }
-            Some(Service::Run { id, table }) => self.of_run(spec, id, table, sources).await?,
             Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
         };
         let mut captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
-        captured.doubts.extend(doubts);
+        captured.unlike_text = unlike_text;
         self.bytes_left = self.bytes_left.saturating_sub(captured.files[0].bytes);
         Ok(captured)
     }
@@ -137,7 +115,7 @@ impl Capturing<'_> {
         &mut self,
         spec: &InputSpec,
         table: &ConnectedTable,
-    ) -> Result<(Capture, Vec<Doubt>), Refusal> {
+    ) -> Result<(Capture, Vec<UnlikeText>), Refusal> {
         let mut reading = match self.readings.remove(&table.connection) {
             Some(reading) => reading,
             None => {
@@ -147,7 +125,7 @@ impl Capturing<'_> {
             }
         };
         let earlier = self.tables.iter().find(|(other, _)| other == table).and_then(|(_, earlier)| earlier.as_deref());
-        let (columns, doubts) = reading.open(&table.table, earlier).await?;
+        let (columns, unlike_text) = reading.open(&table.table, earlier).await?;
         // This comes before any row, which an error might quote.
         if is_written_by_runs(|name| columns.index_of(name).is_ok()) && self.worker.clearance.is_limited() {
             let cause =
@@ -160,7 +138,7 @@ impl Capturing<'_> {
             (capture, next) = tokio::try_join!(self.worker.add_rows(capture, rows), reading.next_batch())?;
         }
         self.readings.insert(table.connection.clone(), reading);
-        Ok((capture, doubts))
+        Ok((capture, unlike_text))
     }
 
     /// Whoever may not read that run may not read the new one, so its `sources` take in those of the other.
@@ -170,7 +148,7 @@ impl Capturing<'_> {
         id: &str,
         table: &str,
         sources: &mut Sources,
-    ) -> Result<(Capture, Option<TableVersion>, Vec<Doubt>), Refusal> {
+    ) -> Result<(Capture, TableVersion), Refusal> {
         let (worker, is_sink) = (self.worker, table.starts_with("sinks/"));
         let page = worker.read(id, Read { from: spec.version, sinks: is_sink, wait_ms: 0 }).await?;
         let entry = worker.parts.registry.get(id).await.map_err(unavailable)?;
@@ -190,32 +168,18 @@ impl Capturing<'_> {
         worker.audit_input(id, table, saved.version);
         let schema = schema_of(&columns.arrow).map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut capture = Capture::new(spec, &schema, self.bytes_left).map_err(invalid)?;
-        let doubts = worker.doubts_of(record, saved.version, table, &schema).await?;
-        let trim = trimming_chars(&schema, &doubts);
         if is_sink {
             for batch in &saved.sinks[position] {
                 let (schema, rows) = (schema.clone(), worker.sink_rows(id, uid, position, batch).await?);
-                let trim = trim.clone();
-                let decode = move || decode_sink_rows(&schema, rows).map(trim).map_err(|error| error.to_string());
+                let decode = move || decode_sink_rows(&schema, rows).map_err(|error| error.to_string());
                 capture = worker.add_rows(capture, Box::new(decode)).await?;
             }
         } else {
             let rows = saved.state[position].arrow.clone();
-            let decode = move || decode_table(&rows).map(trim).map_err(|error| error.to_string());
+            let decode = move || decode_table(&rows).map_err(|error| error.to_string());
             capture = worker.add_rows(capture, Box::new(decode)).await?;
         }
-        Ok((capture, Some(TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }), doubts))
-    }
-}
-
-/// State is saved as it was given, so a run's `char` columns may have their padding.
-fn trimming_chars(columns: &Schema, doubts: &[Doubt]) -> impl Fn(RecordBatch) -> RecordBatch + Clone + use<> {
-    let chars = doubts.iter().filter(|doubt| doubt.subtype().is_some_and(Subtype::is_char));
-    let chars = Vec::from_iter(chars.filter_map(|doubt| columns.index_of(&doubt.column).ok()));
-    move |rows| {
-        let (schema, mut values, _) = rows.into_parts();
-        chars.iter().for_each(|&at| values[at] = unpadded(&values[at]));
-        RecordBatch::try_new(schema, values).expect("the columns have kept their types")
+        Ok((capture, TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }))
     }
 }
 

@@ -320,7 +320,8 @@ impl Print {
     }
 
     fn window(&self, window: &Window) -> Print {
-        let Window { partition_by, domain: _, is_of_groups: _, order_by, tie_breakers, pruned, calls } = window;
+        let Window { partition_by, domain: _, is_of_groups: _, order_by, implied_keys: _, tie_breakers, pruned, calls } =
+            window;
         let ties = each(tie_breakers, |column| self.columns[*column]);
         let shape = hash((self.exprs(partition_by), self.order(order_by), ties, pruned.is_some()));
         let calls = each(calls, |WindowCall { function, frame, data_type }| {

@@ -5,7 +5,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_types::Doubt;
 use datafusion_common::ScalarValue;
 use datafusion_expr::WindowFrame;
 
@@ -39,8 +38,6 @@ pub struct Graph {
     pub sinks: Vec<Sink>,
     /// One boolean column, over [`Relation::State`] only.
     pub until: Option<NodeId>,
-    /// For `sinks/NAME` and `state/NAME`, by column: the doubt of the input that it has its values from.
-    pub doubts: BTreeMap<String, Vec<Option<Arc<Doubt>>>>,
     /// Reads the predicates of rule sets.
     pub predicates: Arc<dyn PredicateParser>,
 }
@@ -253,6 +250,8 @@ pub struct Window {
     pub is_of_groups: bool,
     /// `ORDER BY`. Rows that are equal in these are peers.
     pub order_by: Vec<SortKey>,
+    /// How many of those keys, at the end, no query has written. They only break ties, as for `DISTINCT ON`.
+    pub implied_keys: usize,
     /// The columns that order peers, ascending with NULLs last. Empty if no call can tell peers apart.
     pub tie_breakers: Vec<usize>,
     /// The name of the first of those that were left out. A tie that remains is then [`crate::EvalError::UnbrokenTie`].

@@ -8,7 +8,6 @@
 mod algebra;
 mod compile;
 mod dialects;
-mod doubts;
 mod file;
 mod kernels;
 mod lower;
@@ -89,8 +88,6 @@ pub struct InputFacts {
     pub fingerprint: u128,
     /// For each column, tells its contents from any others, as far as `fingerprint` does not. It may be empty.
     pub column_fingerprints: Vec<u128>,
-    /// The columns whose inferred types may not be those that are meant.
-    pub doubts: Vec<baton_types::Doubt>,
     /// If it is an entry of `models`.
     pub model: Option<std::sync::Arc<baton_models::Forest>>,
 }
@@ -98,7 +95,7 @@ pub struct InputFacts {
 impl InputFacts {
     /// Of a table of which no more is known.
     pub fn new(schema: SchemaRef, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, fingerprint, column_fingerprints, doubts, model) = Default::default();
+        let (variety, ranges, sorted_columns, fingerprint, column_fingerprints, model) = Default::default();
         Self {
             schema,
             projection: None,
@@ -108,7 +105,6 @@ impl InputFacts {
             sorted_columns,
             fingerprint,
             column_fingerprints,
-            doubts,
             model,
         }
     }

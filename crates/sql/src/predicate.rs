@@ -14,12 +14,7 @@ use datafusion_sql::sqlparser::{
 };
 
 use crate::{
-    algebra::{
-        Column,
-        durations::{Days, Purpose},
-        expr::cast,
-    },
-    doubts::Tracker,
+    algebra::{Column, expr::cast},
     lower,
     query::{
         Binder, Declarations, EXPANDED_BYTES, FunctionText, folded, parse_condition, path_of, quoted, separate_path,
@@ -128,13 +123,8 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let field = |column: &Column| Field::new(&*column.name, scope[column.id].data_type.clone(), true);
     let fields: Vec<_> = columns.iter().map(field).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
-    let subtypes = names.named.iter().map(|&id| scope[id].subtype).collect();
-    let mut condition = lower::expression(&Binder::default().expression(syntax, &schema, subtypes)?, schema, columns)?;
+    let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
     condition.check_size()?;
-    Tracker::check_predicate(&mut condition, scope)?;
-    for purpose in Purpose::ALL {
-        Days { purpose, columns: &purpose.in_scope(scope) }.apply(&mut condition);
-    }
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
         other => {

@@ -36,6 +36,7 @@ mod slots;
 mod sources;
 mod submission;
 mod sweep_width;
+mod text_uses;
 mod totals;
 mod tuning;
 mod used_columns;

@@ -298,7 +298,6 @@ pub(crate) fn facts(input: &Snapshot) -> InputFacts {
         variety: input.variety.clone(),
         ranges: input.ranges.clone(),
         sorted_columns: input.sorted_columns.clone(),
-        doubts: input.doubts.clone(),
         model: input.model.clone(),
         fingerprint: input.fingerprint,
         column_fingerprints: input.column_fingerprints.clone(),

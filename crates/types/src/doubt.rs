@@ -60,7 +60,7 @@ pub enum Suspicion {
     Networks,
     /// The same for `macaddr`.
     Macs,
-    /// It has a database's `char(n)` without the padding, or its `text`, which keeps its own. See [`crate::Subtype::named`].
+    /// It has a database's `char(n)` without the padding, or its `text`, which keeps its own.
     Padded,
 }
 
@@ -133,11 +133,6 @@ impl Doubt {
     /// Whether it is about such a column. Another run may have left them out.
     pub fn has_placeholders(&self) -> bool {
         self.file.ends_with(PLACEHOLDERS)
-    }
-
-    /// The column's, if that is what it is about.
-    pub fn subtype(&self) -> Option<crate::Subtype> {
-        (self.suspicion == Suspicion::Padded).then(|| crate::Subtype::named(&self.file))
     }
 
     /// Whether it comes from a database's type, and not from a guess.

@@ -15,11 +15,11 @@ mod literal;
 mod mapping;
 mod narrow_floats;
 mod nested;
-mod subtype;
 mod temporal;
 mod text;
 mod time_texts;
 mod truncate;
+mod unlike_text;
 mod zone;
 mod zoned;
 
@@ -33,12 +33,12 @@ pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
-pub use subtype::{Subtype, unpadded};
 pub use text::{Style, cast_to_text, formatter, reversible_formatter};
 pub use time_texts::{
     DroppedPart, dropped_part, is_count_of_ticks, iso_texts, missing_day, names_a_zone, with_fixed_offset,
 };
 pub use truncate::truncate;
+pub use unlike_text::{TextUse, UnlikeText};
 pub use zone::{
     END_OF_LISTS, Zone, correct_cast_to_zone, first_instants, is_date_to_instant, keeping_infinities,
     times_on_the_clock, unlisted_offsets,

@@ -52,8 +52,8 @@ fn without_rows(spec: &InputSpec, ConnectedTable { connection, table }: &Connect
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let ask = || anyhow::Ok(runtime()?.block_on(async { database.begin(&[table]).await?.open(table, None).await })?);
     // This thread may be in a runtime already.
-    let (columns, doubts) = std::thread::scope(|scope| scope.spawn(ask).join().expect("it does not panic"))?;
+    let (columns, unlike_text) = std::thread::scope(|scope| scope.spawn(ask).join().expect("it does not panic"))?;
     let mut snapshot = Capture::new(spec, &columns, 0)?.finish(None)?;
-    snapshot.doubts.extend(doubts);
+    snapshot.unlike_text = unlike_text;
     Ok(snapshot)
 }

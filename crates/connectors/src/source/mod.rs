@@ -55,6 +55,8 @@ pub(crate) struct Survey {
     /// With a plan's types. A column whose type nothing shows is `Null`.
     pub schema: Schema,
     pub rows: u64,
+    /// See [`crate::Snapshot::unlike_text`].
+    pub unlike_text: Vec<baton_types::UnlikeText>,
     /// See [`crate::Snapshot::variety`].
     pub variety: Vec<Option<u64>>,
     /// See [`crate::Snapshot::ranges`].
@@ -83,6 +85,7 @@ impl Survey {
         Self {
             schema,
             rows,
+            unlike_text: Vec::new(),
             variety,
             ranges,
             sorted_columns,

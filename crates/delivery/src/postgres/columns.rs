@@ -11,7 +11,7 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit::Microsecond},
 };
-use baton_types::{Comparison, Suspicion};
+use baton_types::TextUse;
 use tokio_postgres::types::{FromSql, Type};
 
 /// From 1970 to 2000, where PostgreSQL begins to count.
@@ -61,16 +61,12 @@ pub fn read_as(name: &str, digits: (i32, i32)) -> Option<(DataType, &str)> {
     Some((data_type, name))
 }
 
-/// The first comparison that the texts of the type with this `name` do not answer as PostgreSQL does.
-pub fn unlike_text(name: &str) -> Option<(Suspicion, Option<Comparison>)> {
+/// The first use for which the texts of the type with this `name` do not answer as PostgreSQL does.
+pub fn unlike_text(name: &str) -> Option<TextUse> {
     match name {
-        "inet" => Some((Suspicion::Hosts, Some(Comparison::Order))),
-        "cidr" => Some((Suspicion::Networks, Some(Comparison::Order))),
-        "macaddr" => Some((Suspicion::Macs, None)),
-        "anyenum" | "tsvector" => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
-        "jsonb" => Some((Suspicion::OwnOrder, Some(Comparison::Grouping))),
-        "uuid" => Some((Suspicion::Uuids, None)),
-        "citext" => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
+        "anyenum" | "tsvector" => Some(TextUse::Order),
+        "jsonb" => Some(TextUse::Equality),
+        "citext" => Some(TextUse::Search),
         _ => None,
     }
 }

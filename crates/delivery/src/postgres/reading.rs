@@ -9,7 +9,7 @@ use arrow::{
 use async_trait::async_trait;
 use baton_frontend::{Decode, Readable, Reading};
 use baton_protocol::view::Refusal;
-use baton_types::{Comparison, Doubt, Subtype, Suspicion};
+use baton_types::{TextUse, UnlikeText};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -73,7 +73,7 @@ impl Readable for Postgres {
 
 #[async_trait]
 impl Reading for Transaction {
-    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<Doubt>), Refusal> {
+    async fn open(&mut self, table: &str, earlier: Option<&Schema>) -> Result<(SchemaRef, Vec<UnlikeText>), Refusal> {
         let client = &self.session.client;
         let described = describe(client, &in_quotes(table)).await?;
         let table: &str = described[0].get(2);
@@ -106,7 +106,7 @@ impl Reading for Transaction {
         });
         let schema = Arc::new(Schema::new(fields.collect::<Result<Vec<_>, Refusal>>()?));
         self.table = Some((schema.clone(), stream::iter(first.map(Ok)).chain(rows).boxed()));
-        Ok((schema, described.iter().filter_map(doubt_about).collect()))
+        Ok((schema, described.iter().filter_map(unlike_text).collect()))
     }
 
     async fn next_batch(&mut self) -> Result<Option<Decode>, Refusal> {
@@ -180,23 +180,12 @@ fn scale_of(data_type: &DataType) -> Option<i32> {
 }
 
 /// For one of the [`COLUMNS`] that becomes text, but does not compare as text does.
-fn doubt_about(column: &Row) -> Option<Doubt> {
+fn unlike_text(column: &Row) -> Option<UnlikeText> {
     let [name, written, base] = [0, 3, 5].map(|place| column.get::<_, &str>(place));
-    let (suspicion, refused) = columns::unlike_text(base).or(match column.get(8) {
-        own @ (None | Some(true)) if matches!(base, "bpchar" | "text") => {
-            Some((Suspicion::Padded, own.and(Some(Comparison::Order))))
-        }
-        Some(true) => Some((Suspicion::OwnOrder, Some(Comparison::Order))),
-        Some(false) => Some((Suspicion::Caseless, Some(Comparison::Grouping))),
-        None => None,
-    })?;
+    let of_collation = |is_deterministic| if is_deterministic { TextUse::Order } else { TextUse::Search };
+    let first_refused = columns::unlike_text(base).or(column.get::<_, Option<bool>>(8).map(of_collation))?;
     let collation = column.get::<_, Option<&str>>(7).map(|name| format!(" COLLATE \"{name}\"")).unwrap_or_default();
-    let file = match (suspicion, base) {
-        (Suspicion::Padded, "bpchar") => Subtype::name_of_char((column.get::<_, i32>(6) - 4).try_into().ok()),
-        (Suspicion::Padded, _) => base.into(),
-        _ => written.into(),
-    } + &collation;
-    Some(Doubt { column: name.into(), file, suspicion, refused, quoted: None })
+    Some(UnlikeText { column: name.into(), database_type: Some(format!("{written}{collation}")), first_refused })
 }
 
 fn decode(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch, String> {

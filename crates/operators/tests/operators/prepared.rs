@@ -121,6 +121,7 @@ fn a_shard_is_arranged_in_the_descending_order_of_a_window() {
         partition_by: table.columns(0..1),
         domain: vec![],
         is_of_groups: false,
+        implied_keys: 0,
         order_by,
         tie_breakers: vec![],
         pruned: None,

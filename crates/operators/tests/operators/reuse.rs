@@ -324,6 +324,7 @@ fn totals_and_best_rows_of_layers() {
                 partition_by: keys.clone(),
                 domain: vec![],
                 is_of_groups: false,
+                implied_keys: 0,
                 order_by,
                 tie_breakers: vec![],
                 pruned: None,

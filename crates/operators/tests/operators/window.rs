@@ -150,6 +150,7 @@ fn any_function_over_any_frame() {
             pruned: None,
             domain: vec![],
             is_of_groups: false,
+            implied_keys: 0,
             tie_breakers,
             calls: vec![call.clone()],
         };
@@ -185,6 +186,7 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
             pruned: None,
             domain: vec![],
             is_of_groups: false,
+            implied_keys: 0,
             tie_breakers: Vec::from_iter(tells.then_some(1)),
             calls: vec![call],
         };
@@ -212,6 +214,7 @@ fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
             pruned: None,
             domain: vec![],
             is_of_groups: false,
+            implied_keys: 0,
             tie_breakers: vec![2],
             calls: vec![WindowCall { function: WindowFunction::Aggregate(sum), frame, data_type: DataType::Float64 }],
         };
@@ -230,6 +233,7 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
                 pruned: None,
                 domain: vec![],
                 is_of_groups: false,
+                implied_keys: 0,
                 tie_breakers: vec![2],
                 calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
             };

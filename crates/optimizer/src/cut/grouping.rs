@@ -61,6 +61,7 @@ impl Cutter<'_> {
             pruned: window.pruned.clone(),
             domain: vec![],
             is_of_groups: false,
+            implied_keys: 0,
             calls: called.iter().map(bind_call).collect(),
         };
         let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();

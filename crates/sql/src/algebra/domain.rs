@@ -135,7 +135,7 @@ impl Domain {
                 Rel::new(Window(input, window, added))
             }
             Top(input, top) => {
-                let (numbered, number) = input.numbered(partition_by, top.order_by);
+                let (numbered, number) = input.numbered(partition_by, top.order_by, top.written_keys);
                 let bound =
                     |operator, rows: usize| test(number.expr(), operator, integer(rows.min(i64::MAX as _) as _));
                 let first = (top.skip > 0).then(|| bound(Operator::Gt, top.skip));

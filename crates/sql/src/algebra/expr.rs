@@ -18,7 +18,6 @@ use datafusion_functions::datetime::to_local_time;
 
 use super::{
     all_digits::checked_for,
-    durations::Days,
     fields::{ByName, renamed},
     instants::without_widening,
 };
@@ -199,10 +198,7 @@ pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
             let data_type = DataType::Timestamp(*unit, None);
             Expr { kind: ExprKind::Function(to_local_time(), vec![value]), data_type }
         }
-        (DataType::Duration(_), DataType::Interval(_)) => Days::default().as_interval(&value),
-        (_, DataType::Utf8) if !value.data_type.is_nested() && Days::default().is_computed(&value) => {
-            ready_for_cast(Days::default().as_interval(&value), to)
-        }
+        (DataType::Duration(_), DataType::Interval(_)) => kernels::durations_as_intervals().apply(vec![value]),
         (from, DataType::Utf8) if kernels::has_own_text(from) => kernels::to_text().apply(vec![value]),
         (from, _) => {
             match baton_types::partly_cast(from, to, false, |from, to| kernels::has_own_text(from) && to.is_string()) {

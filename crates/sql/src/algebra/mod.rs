@@ -5,7 +5,6 @@
 
 pub mod all_digits;
 mod domain;
-pub mod durations;
 mod emit;
 mod exact;
 pub mod expr;

@@ -176,14 +176,15 @@ impl Rel {
     }
 
     /// Numbers the rows of each partition from 1. `order_by` must leave no tie that matters.
-    pub fn numbered(self, partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> (Self, Column) {
+    pub fn numbered(self, partition_by: Vec<Expr>, order_by: Vec<SortKey>, written_keys: usize) -> (Self, Column) {
         let number = Column::new("row_number", DataType::Int64);
         let call = WindowCall {
             function: WindowFunction::RowNumber,
             frame: WindowFrame::new(None),
             data_type: DataType::Int64,
         };
-        let window = Window { partition_by, order_by, calls: vec![call], ..Default::default() };
+        let implied_keys = order_by.len() - written_keys;
+        let window = Window { partition_by, order_by, implied_keys, calls: vec![call], ..Default::default() };
         (Self::new(Op::Window(self, window, vec![number.clone()])), number)
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use baton_plan::{CarriedTable, Graph, Input, Node, NodeId, Relation, Sink, StateTable};
-use baton_types::Subtype;
 
 use super::{Compiler, Role, tables};
 use crate::{
@@ -43,7 +42,6 @@ impl Compiler<'_> {
             carried: carried.into_iter().collect::<Option<_>>()?,
             sinks: sinks.into_iter().collect::<Option<_>>()?,
             until,
-            doubts: Default::default(),
             predicates: Arc::new(Predicates(self.declared.clone())),
         })
     }
@@ -73,8 +71,7 @@ impl Compiler<'_> {
 
     fn state_part(&mut self, position: usize) -> Option<StateTable> {
         let (name, table) = (&self.sections.tables[position].name.value, self.table(position));
-        let next =
-            self.feedback(position, Role::Next, table.as_ref().map(|table| (&table.schema, &table.subtypes[..])));
+        let next = self.feedback(position, Role::Next, table.as_ref().map(|table| &table.schema));
         let table = table?;
         Some(StateTable {
             name: name.to_string(),
@@ -86,8 +83,7 @@ impl Compiler<'_> {
 
     fn carried_part(&mut self, position: usize) -> Option<CarriedTable> {
         let (definition, table) = (&self.sections.tables[position], self.table(position));
-        let update =
-            self.feedback(position, Role::Update, table.as_ref().map(|table| (&table.schema, &table.subtypes[..])));
+        let update = self.feedback(position, Role::Update, table.as_ref().map(|table| &table.schema));
         let (name, table) = (&definition.name.value, table?);
         let key = tables::positions(&definition.key, name, &table.schema, &mut self.diagnostics);
         for (column, field) in
@@ -98,8 +94,7 @@ impl Compiler<'_> {
         }
         let is_whole = !key.is_empty() && key.len() == definition.key.len();
         let key_schema = table.schema.project(&key).ok().filter(|_| is_whole).map(Arc::new);
-        let subtypes = Vec::from_iter(key.iter().map(|&column| table.subtypes[column]));
-        let delete = self.feedback(position, Role::Delete, key_schema.as_ref().zip(Some(&subtypes[..])));
+        let delete = self.feedback(position, Role::Delete, key_schema.as_ref());
         Some(CarriedTable {
             name: name.to_string(),
             schema: table.schema.clone(),
@@ -111,19 +106,13 @@ impl Compiler<'_> {
     }
 
     /// The table's `next`, `update` or `delete`, if it has one. The outer `None` stands for an error.
-    fn feedback(
-        &mut self,
-        position: usize,
-        role: Role,
-        columns: Option<(&SchemaRef, &[Subtype])>,
-    ) -> Option<Option<NodeId>> {
+    fn feedback(&mut self, position: usize, role: Role, schema: Option<&SchemaRef>) -> Option<Option<NodeId>> {
         let definition = &self.sections.tables[position];
         let sql = if role == Role::Delete { &definition.delete } else { &definition.feedback };
         let Some(sql) = sql else { return Some(None) };
         let origin = role.origin(&definition.name.value);
         let query = self.parse(sql, &origin)?;
-        let (mut lowered, (schema, subtypes)) = (self.lower(query, role, sql, &origin)?, columns?);
-        tables::trim_chars(&mut lowered.values, subtypes);
+        let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
         let values = tables::conform(lowered.values, schema, role)
             .map_err(|sql_error| self.report(sql, &origin, [sql_error]))
             .ok()?;

@@ -4,8 +4,6 @@
 
 mod access;
 mod assemble;
-mod days;
-mod doubts;
 mod tables;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
@@ -14,7 +12,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use baton_models::{Forest, Unsettled};
 use baton_plan::{Expr, Graph, Node, NodeId, Relation};
 use baton_protocol::view::Diagnostic;
-use baton_types::{Subtype, in_plan};
+use baton_types::in_plan;
 
 use self::access::Role;
 use crate::{
@@ -34,12 +32,7 @@ pub fn compile(
     progress: &dyn Fn(&Location),
 ) -> Result<Graph, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
-    let mut graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
-    if let Some(graph) = graph.as_mut().filter(|_| compiler.diagnostics.is_empty()) {
-        compiler.check_doubts(graph);
-        graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut()).for_each(crate::doubts::drop_text_casts);
-        days::keep_days(graph);
-    }
+    let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
     diagnostics.dedup();
@@ -80,7 +73,6 @@ struct Table {
     schema: SchemaRef,
     /// The names of its columns as they were written, which may repeat.
     names: Vec<String>,
-    subtypes: Vec<Subtype>,
 }
 
 /// A query that is ready to be written into the graph.
@@ -88,7 +80,6 @@ struct Lowered {
     rel: Rel,
     values: Vec<Expr>,
     names: Vec<String>,
-    subtypes: Vec<Subtype>,
 }
 
 impl<'a> Compiler<'a> {
@@ -146,7 +137,7 @@ impl<'a> Compiler<'a> {
 
     fn report(&mut self, sql: &Text, origin: &str, sql_errors: impl IntoIterator<Item = SqlError>) {
         for sql_error in sql_errors {
-            self.diagnostics.push(sql.locate(origin, self.with_likely_cause(sql, sql_error)));
+            self.diagnostics.push(sql.locate(origin, sql_error));
         }
     }
 
@@ -217,9 +208,7 @@ impl<'a> Compiler<'a> {
         }
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(distinct_names(&names).iter().zip(types()));
-        let subtypes = self.subtypes_of(facts);
-        let subtypes = seen.iter().map(|&at| subtypes[at]).collect();
-        Some(Table { node, newest: node, start: node, schema, names, subtypes })
+        Some(Table { node, newest: node, start: node, schema, names })
     }
 
     /// A step, or a table with a `start`.
@@ -227,10 +216,7 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, mut names, mut subtypes } = self.lower(query, role, sql, &origin)?;
-        // Later versions must fit the integers that `start` gives, so those are plain ones.
-        let rounded = subtypes.iter_mut().filter(|it| **it == Subtype::Rounded && table.kind != Kind::Step);
-        rounded.for_each(|subtype| *subtype = Subtype::Plain);
+        let Lowered { rel, mut values, mut names } = self.lower(query, role, sql, &origin)?;
         if table.is_question {
             tables::fit_for_output(&mut names, &mut values);
         }
@@ -256,21 +242,13 @@ impl<'a> Compiler<'a> {
                     start,
                     schema,
                     names,
-                    subtypes,
                 }
             }
             Kind::Carried => {
                 let node = self.leaf(Relation::Carried(ordinal), position, &schema);
-                Table { node, newest: node, start, schema, names, subtypes }
+                Table { node, newest: node, start, schema, names }
             }
-            _ => Table {
-                node: start,
-                newest: start,
-                start,
-                schema: tables::schema(distinct.iter().zip(types)),
-                names,
-                subtypes,
-            },
+            _ => Table { node: start, newest: start, start, schema: tables::schema(distinct.iter().zip(types)), names },
         })
     }
 
@@ -282,9 +260,8 @@ impl<'a> Compiler<'a> {
             match self.read(mention, role) {
                 Ok(Some(table)) => {
                     binder.tables.insert(mention.name.clone(), table.schema.clone());
-                    binder.subtypes.insert(mention.name.clone(), table.subtypes.clone());
                     let node = if role == Role::Next { table.newest } else { table.node };
-                    nodes.insert(mention.name.clone(), self.without_padding(node, &table.subtypes));
+                    nodes.insert(mention.name.clone(), node);
                 }
                 Ok(None) => is_broken = true,
                 Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
@@ -309,27 +286,12 @@ impl<'a> Compiler<'a> {
             return None;
         }
         self.begin(sql, origin.into());
-        let lowered = binder.query(query).and_then(|(plan, names, subtypes)| {
+        let lowered = binder.query(query).and_then(|(plan, names)| {
             let (rel, values) =
                 lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
-            Ok(Lowered { rel, values, names, subtypes })
+            Ok(Lowered { rel, values, names })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
-    }
-
-    /// State can be given from outside, with its padding.
-    fn without_padding(&mut self, table: NodeId, subtypes: &[Subtype]) -> NodeId {
-        let node = &self.nodes[table];
-        if !matches!(node.relation, Relation::State(_) | Relation::NewestState(_))
-            || !subtypes.iter().any(|it| it.is_char())
-        {
-            return table;
-        }
-        let column = |at: usize| Expr::column(at, node.schema.field(at).data_type().clone());
-        let mut values = Vec::from_iter((0..subtypes.len()).map(column));
-        tables::trim_chars(&mut values, subtypes);
-        self.nodes.push(Node { relation: Relation::Project(table, values), ..node.clone() });
-        self.nodes.len() - 1
     }
 
     fn find(&self, name: &str) -> Result<usize, SqlError> {

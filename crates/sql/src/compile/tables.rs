@@ -8,7 +8,7 @@ use arrow::{
 };
 use baton_plan::{Expr, ExprKind};
 use baton_protocol::view::Diagnostic;
-use baton_types::{Subtype, partly_cast};
+use baton_types::partly_cast;
 use datafusion_expr::Operator;
 
 use super::Role;
@@ -16,7 +16,6 @@ use crate::{
     algebra::expr::{cast, ready_for_cast, test},
     file::Text,
     kernels,
-    query::item_type,
     sql_error::{SqlError, suggest},
     types::{has_places, type_name, with_leaves},
     unique::distinct_names,
@@ -73,17 +72,6 @@ pub fn conform(values: Vec<Expr>, table: &Schema, role: Role) -> Result<Vec<Expr
         Err(SqlError::new(cause, hint))
     };
     values.into_iter().zip(fields).map(convert).collect()
-}
-
-/// Takes the trailing spaces off the values for a table's `char` columns.
-pub fn trim_chars(values: &mut [Expr], table: &[Subtype]) {
-    for (value, _) in values.iter_mut().zip(table).filter(|(_, subtype)| subtype.is_char()) {
-        if value.data_type == DataType::Utf8 {
-            value.kind = ExprKind::Function(datafusion_functions::string::rtrim(), vec![value.clone()]);
-        } else if item_type(&value.data_type).is_string() {
-            value.kind = ExprKind::Function(Arc::new(kernels::as_char().into()), vec![value.clone()]);
-        }
-    }
 }
 
 /// Gives the fractions in the columns of a `start` the types that they have in the `table`.

@@ -54,7 +54,8 @@ impl Sections {
             [only] if path.is_none() => Some(only.text.clone()),
             _ => self.required(name, "path", path).and_then(|path| self.scalar(path, "a path")),
         };
-        if let Some(option) = columns.or(csv).filter(|_| service.is_some() && kafka.is_none()) {
+        let own_types = columns.filter(|_| postgres.is_none()).or(csv);
+        if let Some(option) = own_types.filter(|_| service.is_some() && kafka.is_none()) {
             let hint = "remove `columns` and `csv`, and use CAST in a step";
             self.diagnostics.push(option.text.diagnostic("this table has types of its own", hint));
         }

@@ -5,7 +5,6 @@
 mod formats;
 mod packed;
 mod quantiles;
-mod spellings;
 mod texts;
 mod times;
 
@@ -26,12 +25,8 @@ use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImp
 pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
-pub use spellings::{spelt_like, with_separators};
-pub use texts::{AS_CHAR, as_char, as_label, as_plain_text, has_own_text, padded, to_text, to_text_inside};
-pub use times::{
-    INTERVAL, SCALINGS, days_of_intervals, durations_as_intervals, durations_with_days, durations_with_days_if,
-    intervals_inside, is_same_on_clock, round_inside, round_timestamps, scale_spans, seconds_of_intervals,
-};
+pub use texts::{has_own_text, to_text, to_text_inside};
+pub use times::{INTERVAL, durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals};
 
 use crate::{algebra::expr::constant_of, types::type_name};
 

@@ -1,14 +1,14 @@
 //! Casts to and from texts, where Arrow writes or reads another text than PostgreSQL and DuckDB do.
 
-use std::{borrow::Cow, collections::HashMap, sync::Arc};
+use std::{borrow::Cow, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, LargeStringArray, StringArray},
+    array::{ArrayRef, AsArray, StringArray},
     compute::cast,
     datatypes::DataType,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY},
 };
-use baton_types::{cast_to_text, in_plan, unpadded};
+use baton_types::cast_to_text;
 
 use super::{
     Kernel,
@@ -28,41 +28,6 @@ pub fn to_text() -> Kernel {
 /// The same for the leaves of lists, structs or maps that are texts in `wanted`.
 pub fn to_text_inside(wanted: &DataType) -> Kernel {
     Kernel::of_leaves("inner_text", wanted, |values, _| as_texts(values))
-}
-
-/// Texts with spaces after them, up to so many characters. Unlike `rpad`, it cuts none.
-pub fn padded(width: u32) -> Kernel {
-    Kernel::new(format!("padded[{width}]"), Some(DataType::Utf8), move |arguments| {
-        let pad = |text: &str| text.to_owned() + &" ".repeat((width as usize).saturating_sub(text.chars().count()));
-        let texts = cast(&arguments[0], &DataType::Utf8View)?;
-        Ok(cast(&LargeStringArray::from_iter(texts.as_string_view().iter().map(|it| it.map(pad))), &DataType::Utf8)?)
-    })
-}
-
-/// The name of [`as_char`].
-pub const AS_CHAR: &str = "as_char";
-
-/// Makes a `char` of a text, or of each item of a list.
-pub fn as_char() -> Kernel {
-    Kernel::new(AS_CHAR, None, |arguments| Ok(unpadded(&cast(&arguments[0], &in_plan(arguments[0].data_type()))?)))
-}
-
-/// Makes a `text` of a constant or a `char`. That changes only how it is compared.
-pub fn as_plain_text() -> Kernel {
-    Kernel::new("as_text", None, |arguments| Ok(arguments[0].clone()))
-}
-
-/// For a `char` of this `width`, the one of a model's `labels` that equals it, or else NULL. `feature` must identify those.
-pub fn as_label(feature: &str, labels: &[String], width: Option<u32>) -> Kernel {
-    // Of several the last counts: the one that the database would give, or else the shortest.
-    let mut labels = labels.to_vec();
-    labels.sort_by_key(|label| (Some(label.chars().count() as u32) == width, std::cmp::Reverse(label.len())));
-    let known: HashMap<_, _> = labels.into_iter().map(|it| (it.trim_end_matches(' ').to_owned(), it)).collect();
-    Kernel::new(format!("as_label[{feature} {width:?}]"), Some(DataType::Utf8), move |arguments| {
-        let texts = cast(&arguments[0], &DataType::Utf8View)?;
-        let labels = LargeStringArray::from_iter(texts.as_string_view().iter().map(|text| known.get(text?)));
-        Ok(cast(&labels, &DataType::Utf8)?)
-    })
 }
 
 fn as_texts(values: &ArrayRef) -> datafusion_common::Result<ArrayRef> {

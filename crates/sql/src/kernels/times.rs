@@ -4,26 +4,18 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, IntervalMonthDayNanoArray},
-    compute::{
-        and, cast,
-        kernels::{cmp::eq, numeric::sub},
-        try_binary,
-    },
+    compute::{cast, try_binary},
     datatypes::{
         DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
     },
     error::ArrowError,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY, SECONDS_IN_DAY},
 };
-use baton_types::add_intervals;
 use datafusion_common::Result;
 
 use super::Kernel;
-use crate::types::with_leaves;
 
 pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
-/// The names of [`scale_spans`].
-pub const SCALINGS: [&str; 2] = ["multiply_interval", "divide_interval"];
 
 /// Rounds timestamps to whole `unit`s. An infinity stays as it is.
 pub fn round_timestamps(unit: TimeUnit) -> Kernel {
@@ -48,64 +40,9 @@ fn rounded(times: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
     retyped(ticks.unary(round), times.data_type())
 }
 
-/// The difference of two timestamps, as days and the rest. Arrow's cast would give only hours.
+/// A duration, as the days of 24 hours that fit into it and the rest. Arrow's cast would give only hours.
 pub fn durations_as_intervals() -> Kernel {
     Kernel::new("to_interval", Some(INTERVAL), |arguments| Ok(Arc::new(intervals(&arguments[0])?)))
-}
-
-/// The same with these days, whatever is then left.
-pub fn durations_with_days() -> Kernel {
-    Kernel::new("with_days", Some(INTERVAL), |arguments| {
-        let days = arguments[1].as_primitive::<Int64Type>();
-        let split: IntervalMonthDayNanoArray = try_binary(&intervals(&arguments[0])?, days, |it, days| {
-            let moved = (i64::from(it.days) - days).mul_checked(NANOSECONDS_IN_DAY)?;
-            Ok(IntervalMonthDayNano::new(0, whole(days as f64)?, it.nanoseconds.add_checked(moved)?))
-        })?;
-        Ok(Arc::new(split))
-    })
-}
-
-/// The same with as many days as fit if the second argument is true, and else with none.
-pub fn durations_with_days_if() -> Kernel {
-    Kernel::new("clock_days", Some(INTERVAL), |arguments| {
-        let (split, has_days) = (intervals(&arguments[0])?, arguments[1].as_boolean());
-        let chosen = split.iter().zip(has_days).map(|(it, has_days)| if has_days? { it } else { it.map(without_days) });
-        Ok(Arc::new(IntervalMonthDayNanoArray::from_iter(chosen)))
-    })
-}
-
-/// The same for all durations in lists of this type.
-pub fn intervals_inside(lists: &DataType, has_days: bool) -> Kernel {
-    let wanted = with_leaves(lists, |_| INTERVAL);
-    match has_days {
-        true => Kernel::of_leaves("inner_days", &wanted, |it, _| Ok(Arc::new(intervals(it)?))),
-        false => Kernel::of_leaves("inner_hours", &wanted, |it, _| {
-            Ok(Arc::new(intervals(it)?.unary::<_, IntervalMonthDayNanoType>(without_days)))
-        }),
-    }
-}
-
-/// One of over 292 years keeps them, as its nanoseconds would overflow.
-fn without_days(split: IntervalMonthDayNano) -> IntervalMonthDayNano {
-    let length = i128::from(split.days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(split.nanoseconds);
-    length.try_into().map_or(split, |length| IntervalMonthDayNano::new(0, 0, length))
-}
-
-/// Whether the difference of two times with a zone leads from each to the other, if its days are added on the clock.
-pub fn is_same_on_clock(zoned: DataType) -> Kernel {
-    Kernel::new(format!("is_same_on_clock[{zoned}]"), Some(DataType::Boolean), move |times| {
-        // A function gets a time in the far future with a fixed offset.
-        let (end, start) = (&cast(&times[0], &zoned)?, &cast(&times[1], &zoned)?);
-        let split: ArrayRef = Arc::new(intervals(&sub(end, start)?)?);
-        let (forth, back) = (add_intervals(start, &split, false)?, add_intervals(end, &split, true)?);
-        Ok(Arc::new(and(&eq(&forth, end)?, &eq(&back, start)?)?))
-    })
-}
-
-pub fn days_of_intervals() -> Kernel {
-    Kernel::new("days", Some(DataType::Int64), |arguments| {
-        Ok(Arc::new(intervals(&arguments[0])?.unary::<_, Int64Type>(|it| it.days.into())))
-    })
 }
 
 /// `date_part('epoch', interval)`, in which a year has 365.25 days, and each further month 30.
@@ -121,7 +58,7 @@ pub fn seconds_of_intervals() -> Kernel {
 /// Multiplies or divides intervals or durations by `DOUBLE`s. A part of a month becomes days, and one of a day a time.
 pub fn scale_spans(divides: bool) -> Kernel {
     let scale = move |count: f64, factor: f64| if divides { count / factor } else { count * factor };
-    Kernel::new(SCALINGS[usize::from(divides)], None, move |arguments| {
+    Kernel::new(if divides { "divide_interval" } else { "multiply_interval" }, None, move |arguments| {
         let (spans, factors) = (&arguments[0], arguments[1].as_primitive::<Float64Type>());
         if let DataType::Duration(_) = spans.data_type() {
             let of_ticks = |ticks: i64, factor| whole(scale(ticks as f64, factor).round());

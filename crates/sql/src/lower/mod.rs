@@ -20,7 +20,6 @@ mod trial;
 mod window;
 
 pub use interval::refuse_as_key;
-pub use pattern::as_regex;
 
 use std::{collections::HashMap, rc::Rc};
 

@@ -50,7 +50,7 @@ fn with_backslashes(pattern: &str, escape: char) -> String {
     translated
 }
 
-pub fn as_regex(pattern: &str, escape: char) -> String {
+fn as_regex(pattern: &str, escape: char) -> String {
     let (mut regex, mut rest, mut in_class) = (String::new(), pattern.chars(), false);
     let literally = |character: char| format!(r"\x{{{:x}}}", character as u32);
     while let Some(next) = rest.next() {

@@ -132,7 +132,7 @@ impl Lowering<'_> {
         let keys = site.sort_keys(distinct.sort_expr.as_deref().unwrap_or_default())?;
         let (rel, columns) = site.compute(&distinct.select_expr, &distinct.schema)?;
         let (written_keys, order) = (keys.len(), total_order(keys, &columns));
-        let (numbered, number) = rel.numbered(partition_by, order.clone());
+        let (numbered, number) = rel.numbered(partition_by, order.clone(), written_keys);
         let first = numbered.filter(vec![test(number.expr(), Operator::LtEq, integer(1))]);
         Ok(Lowered { order, written_keys, ..input.then(first, &distinct.schema, columns) })
     }
@@ -153,7 +153,7 @@ impl Lowering<'_> {
                 Top { order_by: order, written_keys: input.written_keys, skip: skip.unwrap_or(0), limit },
             )),
             _ => {
-                let (numbered, number) = site.rel.numbered(vec![], order);
+                let (numbered, number) = site.rel.numbered(vec![], order, input.written_keys);
                 let skip = coalesce(skip.unwrap_or(integer(0)), integer(0));
                 let kind = ExprKind::Binary(Operator::Minus, Box::new(number.expr()), Box::new(skip));
                 let place = Expr { kind, data_type: DataType::Int64 };

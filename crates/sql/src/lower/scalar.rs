@@ -26,7 +26,6 @@ use crate::{
     algebra::{
         Column, Rel,
         all_digits::may_drop_digits,
-        durations::Days,
         expr::*,
         fields::{ByName, renamed},
         instants::unwidened,
@@ -107,16 +106,6 @@ impl Site<'_, '_> {
             }
             TryCast(it) if let Some(exact) = from_digits(&it.expr, it.field.data_type(), df::try_cast) => {
                 try_cast(self.expr(&exact)?, in_plan(it.field.data_type()))?
-            }
-            // Only a query writes such a cast. It stays until the doubts have been followed, as it ends some.
-            Cast(df::Cast { expr: value, field }) | TryCast(df::TryCast { expr: value, field })
-                if *field.data_type() == DataType::Utf8
-                    && value.get_type(&self.scope.schema).is_ok_and(|it| it == DataType::Utf8) =>
-            {
-                match self.cast(value, &DataType::Utf8, by_name)? {
-                    text if constant_of(&text).is_some() => text,
-                    text => Expr { kind: ExprKind::Cast(text.into()), data_type: DataType::Utf8 },
-                }
             }
             Cast(it) => self.cast(&it.expr, it.field.data_type(), by_name)?,
             TryCast(it) => try_cast(self.expr(&it.expr)?, in_plan(it.field.data_type()))?,
@@ -313,7 +302,9 @@ impl Site<'_, '_> {
                     return Ok(kernels::seconds_of_intervals().apply(vec![span.clone()]));
                 }
                 // The minutes of a duration would be all its minutes.
-                DataType::Duration(_) if !is_epoch => *span = Days::default().as_interval(span),
+                DataType::Duration(_) if !is_epoch => {
+                    *span = kernels::durations_as_intervals().apply(vec![span.clone()])
+                }
                 _ => {}
             }
         }
@@ -340,8 +331,7 @@ impl Site<'_, '_> {
         for column in &call.scope {
             let mut scopes = [self.scope].into_iter().chain(self.lowering.outer.iter().rev());
             let Some(value) = scopes.find_map(|scope| scope.in_from(&column.source)) else { continue };
-            let plain = ScopeColumn::new(column.table.clone(), column.name.clone(), value.data_type.clone());
-            scope.push(ScopeColumn { subtype: column.subtype, ..plain });
+            scope.push(ScopeColumn::new(column.table.clone(), column.name.clone(), value.data_type.clone()));
             // A predicate takes a column without a type for the constant NULL, and so never reads it.
             arguments.push(Some(stored(value)));
         }

@@ -49,7 +49,7 @@ impl Lowering<'_> {
 fn number_copies(rel: Rel, keys: &mut Vec<Column>) -> Rel {
     let may_differ = |key: &&Column| key.data_type.is_floating() || key.data_type.is_nested();
     let order = keys.iter().filter(may_differ).map(|key| ascending(key.expr())).collect();
-    let (numbered, copy) = rel.numbered(keys.iter().map(Column::expr).collect(), order);
+    let (numbered, copy) = rel.numbered(keys.iter().map(Column::expr).collect(), order, 0);
     keys.push(copy);
     numbered
 }

@@ -3,7 +3,6 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
-use baton_types::Subtype;
 use datafusion_common::{
     DFSchema, DFSchemaRef, Result, TableReference,
     config::ConfigOptions,
@@ -45,8 +44,6 @@ use crate::sql_error::{Place, SqlError};
 #[derive(Default)]
 pub struct Binder {
     pub tables: HashMap<String, SchemaRef>,
-    /// By table and column.
-    pub subtypes: HashMap<String, Vec<Subtype>>,
     /// Each one's position in the state, and the type of its weights.
     pub rule_sets: HashMap<String, (usize, DataType)>,
     pub models: HashMap<String, Arc<baton_models::Forest>>,
@@ -55,8 +52,8 @@ pub struct Binder {
 }
 
 impl Binder {
-    /// The plan, the names of its columns as they were written, and their subtypes.
-    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>, Vec<Subtype>), Vec<SqlError>> {
+    /// The plan, and the names of its columns as they were written.
+    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>), Vec<SqlError>> {
         self.own_functions = bind_models(&mut query.syntax, &self.models)?;
         let resolved = resolve(&mut query.syntax, &self.tables)?;
         rewrite(&mut query.syntax);
@@ -65,28 +62,21 @@ impl Binder {
             self.own_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
         self.relation_planners.push(Arc::new(Relations));
-        self.plan(query).map(|(plan, subtypes)| (plan, resolved.names, subtypes))
+        self.plan(query).map(|plan| (plan, resolved.names))
     }
 
-    fn plan(&self, query: Query) -> Result<(LogicalPlan, Vec<Subtype>), Vec<SqlError>> {
+    fn plan(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
         let plan = SqlToRel::new(self).sql_statement_to_plan(ast::Statement::Query(query.syntax)).and_then(steady);
         let plan = plan.map_err(|errors| errors.iter().map(SqlError::from).collect::<Vec<_>>())?;
-        let typed = typing::in_plan(plan.clone(), &self.subtypes);
-        typed.and_then(|(plan, subtypes)| Ok((coerce(plan)?, subtypes))).map_err(|error| {
+        typing::in_plan(plan.clone()).and_then(coerce).map_err(|error| {
             let sql_error = SqlError::from(error);
             vec![SqlError { place: place_of_type_error(&plan).unwrap_or(sql_error.place), ..sql_error }]
         })
     }
 
-    pub fn expression(
-        mut self,
-        syntax: ast::Expr,
-        schema: &DFSchemaRef,
-        subtypes: Vec<Subtype>,
-    ) -> Result<Expr, SqlError> {
-        self.subtypes.insert(String::new(), subtypes.clone());
+    pub fn expression(self, syntax: ast::Expr, schema: &DFSchemaRef) -> Result<Expr, SqlError> {
         let expr = SqlToRel::new(&self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
-        let expr = typing::in_predicate(expr, schema, subtypes)?;
+        let expr = typing::in_expression(expr, schema)?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
         let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?.transform_up(keep_digits)?.data)?;
         Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
@@ -175,7 +165,7 @@ impl ContextProvider for Binder {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(WrittenTypes { has_chars: self.subtypes.values().flatten().any(|it| it.is_char()) }))
+        Some(Arc::new(WrittenTypes))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

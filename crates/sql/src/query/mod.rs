@@ -42,10 +42,9 @@ pub use long_numbers::{from_digits, is_padded};
 pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
 pub use rewrite::written_interval;
-pub use rounding::is_rounding;
+use rounding::is_rounding;
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;
-pub use typing::item_type;
 pub use written_types::is_written_in_full;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};

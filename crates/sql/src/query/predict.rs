@@ -39,11 +39,6 @@ pub fn bind_models(query: &mut ast::Query, models: &Models) -> Result<Vec<Arc<Sc
     Ok(models.iter().map(function).collect())
 }
 
-/// Those of its model, if the function is one's.
-pub fn features_of(function: &ScalarUDF) -> Option<&[Feature]> {
-    Some(&function.inner().downcast_ref::<Predict>()?.forest.features)
-}
-
 fn function_name(model: &str, forest: &Forest) -> String {
     format!("{PREDICT}[{model} {:032x}]", forest.digest)
 }

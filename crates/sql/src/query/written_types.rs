@@ -11,18 +11,13 @@ use datafusion_sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 const IN_FULL: &str = "baton.unit_is_written";
 /// A field's name. Unlike metadata, it does not reach the column that a cast makes.
 const WRITTEN: &str = "written";
-pub const CHAR: &str = "char";
-pub const VARCHAR: &str = "varchar";
 
 #[derive(Debug)]
-pub struct WrittenTypes {
-    /// Whether the query reads a `char(n)`. Otherwise all types of text are one.
-    pub has_chars: bool,
-}
+pub struct WrittenTypes;
 
 impl TypePlanner for WrittenTypes {
     fn plan_type_field(&self, written: &ast::DataType) -> Result<Option<FieldRef>> {
-        use ast::DataType::{Char, Character, CharacterVarying, Decimal, Numeric, Timestamp, Varchar};
+        use ast::DataType::{Decimal, Numeric, Timestamp};
         match written {
             // DataFusion would take both numbers modulo 256 before it looks at them.
             Decimal(digits) | Numeric(digits) if !fits(digits) => {
@@ -35,10 +30,6 @@ impl TypePlanner for WrittenTypes {
             }
             Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 Ok(Some(Arc::new(Field::new(WRITTEN, DataType::Timestamp(TimeUnit::Nanosecond, None), true))))
-            }
-            Char(_) | Character(_) if self.has_chars => Ok(Some(Field::new(CHAR, DataType::Utf8, true).into())),
-            Varchar(_) | CharacterVarying(_) if self.has_chars => {
-                Ok(Some(Field::new(VARCHAR, DataType::Utf8, true).into()))
             }
             _ => Ok(None),
         }

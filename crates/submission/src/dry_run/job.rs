@@ -154,6 +154,7 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
         let cause = format!("input `{name}`: {}", doubt.cause());
         return Err(vec![Diagnostic { line: *line, column: *column, cause, hint: doubt.hint() }]);
     }
+    crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));

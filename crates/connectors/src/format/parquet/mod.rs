@@ -71,7 +71,7 @@ impl Format for Parquet {
             Ok(FileSurvey { schema, rows: footer.rows, layout })
         })?;
         indexes.into_inner().into_iter().for_each(|name| range_index::add_column(&mut survey, name));
-        survey.doubts.extend(ranked.into_inner().into_iter().map(baton_types::Doubt::of_ordered_category));
+        survey.unlike_text = ranked.into_inner().into_iter().map(baton_types::UnlikeText::ordered_category).collect();
         Ok(variety::with_guesses(survey, opener, files))
     }
 

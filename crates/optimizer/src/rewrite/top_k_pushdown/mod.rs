@@ -72,6 +72,7 @@ impl Builder<'_> {
             pruned: None,
             domain: vec![],
             is_of_groups: false,
+            implied_keys: 0,
             calls: Vec::new(),
         };
         let mut ranked = base;

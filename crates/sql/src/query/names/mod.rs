@@ -62,7 +62,6 @@ pub struct RuleColumn {
     pub table: Option<String>,
     pub name: String,
     pub source: datafusion_common::Column,
-    pub subtype: baton_types::Subtype,
 }
 
 /// Rewrites `query`, which reads `tables`.

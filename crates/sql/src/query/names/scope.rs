@@ -166,7 +166,7 @@ impl<'a> Scope<'a> {
                 Some(datafusion_common::TableReference::bare(&*column.unique_table)),
                 &column.unique,
             );
-            RuleColumn { table, name: column.name.clone(), source, subtype: Default::default() }
+            RuleColumn { table, name: column.name.clone(), source }
         };
         let mut bare: HashMap<&str, usize> = columns.iter().filter(|it| !it.is_bare).map(|it| (&*it.name, 0)).collect();
         for column in columns.iter().filter(|column| column.is_bare) {
