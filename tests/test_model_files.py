@@ -133,7 +133,17 @@ def test_categories_stay_exact(baton, library, label):
     model = lightgbm.LGBMClassifier(**LIGHT) if library == "lightgbm" else xgboost.XGBClassifier(**EXTREME)
     rows = claims(3, label)[0]
     getattr(model.fit(*claims(1, label)), "booster_", model).save_model(baton.file)
-    baton.gives(model.predict_proba(rows)[:, 1], rows)
+    baton.gives(model.predict_proba(rows)[:, 1], rows, **{"categories": ["region"]} if library == "lightgbm" else {})
+
+
+def test_categories_that_are_one_real_are_not_looked_up_as_one(baton):
+    def label(region):
+        return 1 + region * 1e-9
+
+    model, rows = lightgbm.LGBMClassifier(**LIGHT).fit(*claims(1, label)), claims(3, label)[0]
+    model.booster_.save_model(baton.file)
+    baton.gives(model.predict_proba(rows)[:, 1], rows, categories=["region"])
+    baton.refuses("a REAL cannot tell apart", rows.astype({"region": "float32"}), categories=["region"])
 
 
 def test_a_lightgbm_file_that_is_cut_off_anywhere_after_its_trees_is_refused(baton):
@@ -196,3 +206,23 @@ def test_a_category_that_training_saw_in_part_is_not_paired_by_a_guess(baton, re
     model.booster_.save_model(baton.file)
     baton.refuses("categories: [", rows)
     baton.gives(model.predict_proba(rows)[:, 1], rows, categories=["region"])
+
+
+@pytest.mark.parametrize("regions", [[1, 2], [1, 2, 3, 4, 5]])
+def test_nor_where_plain_integers_run_to_its_last_code(baton, regions):
+    frame, label = claims(1, int, ordered=True)
+    frame["lines"] = np.arange(len(frame)) % 20
+    rows, label = frame[kept := frame.region.isin(regions)], (label | (frame.lines < 3))[kept]
+    model = lightgbm.LGBMClassifier(**LIGHT, min_data_in_bin=1).fit(rows, label, categorical_feature=["lines"])
+    model.booster_.save_model(baton.file)
+    baton.refuses("categories: [", rows)
+    baton.gives(model.predict_proba(rows)[:, 1], rows, categories=["region"])
+
+
+def test_a_list_of_numbers_needs_no_option_if_only_one_feature_can_have_it(baton):
+    frame, label = claims(1, int)
+    rows = frame.assign(lines=frame.lines > 4)
+    model = lightgbm.LGBMClassifier(**LIGHT).fit(rows, label)
+    model.booster_.save_model(baton.file)
+    baton.gives(model.predict_proba(rows)[:, 1], rows)
+    baton.refuses("categories: [region]", rows.astype({"lines": int}))

@@ -158,8 +158,12 @@ def test_a_wrong_call_or_file_is_refused(train, rows, tmp_path):
         ("t.items, amount, age, channel, region, is_new", "`items` is feature 2 of `m`, but is given as feature 1"),
         ("'1', 1, age, channel, region, is_new", "a number as feature 1"),
         ("items::DOUBLE, 1, age, channel, region, is_new", "`items` is feature 2 of `m`, but is given as feature 1"),
+        ("nullif(items, 0), coalesce(amount, 0), age, channel, region, is_new", "`items` is feature 2 of `m`"),
+        ("amount, age * age, 1, channel, region, is_new", "`age` is feature 3 of `m`, but is given as feature 2"),
     ]:
         assert cause in refusal(tmp_path, f"SELECT id, predict(m, {arguments}) AS p FROM t")
+    derived = "coalesce(amount, age), ln(amount), nullif(age, 0), channel, region, is_new"
+    assert refusal(tmp_path, f"SELECT id, predict(m, {derived}) AS p FROM t") is None
     assert "cannot read the model" in refusal(tmp_path, "SELECT * FROM m")
     assert "is not a LightGBM model" in refusal(tmp_path, path="t.parquet")
     assert "model `m`" in refusal(tmp_path, path="../m")

@@ -27,3 +27,51 @@ def test_a_category_with_an_order_of_its_own_is_not_ordered_as_text(writer, read
     assert rows(readers, *write(tmp_path, {}, sql, FILE)) == [("low",) * 4]
     declared = FILE | {"columns": {"risk": "VARCHAR"}}
     assert rows(readers, *write(tmp_path, {}, "SELECT max(risk) AS m FROM t", declared)) == [("medium",)]
+
+
+def flow(folder, sql, **sections):
+    file, data = write(folder, {}, sql, FILE, **sections)
+    pd.DataFrame({"id": [1, 2, 3], "risk": pd.Categorical(LEVELS, LEVELS, True)}).to_parquet(data / "t.parquet")
+    return file, data
+
+
+@pytest.mark.parametrize(
+    ("sql", "wanted"),
+    [
+        ("SELECT arg_max(risk, id) AS v FROM t", "high"),
+        ("SELECT arg_min(risk, 'P' || id) AS v FROM t", "low"),
+        ("SELECT string_agg(risk, ',' ORDER BY id) AS v FROM t", "low,medium,high"),
+        ("SELECT array_agg(risk ORDER BY id)[2] AS v FROM t", "medium"),
+        ("SELECT DISTINCT ON (id > 0) risk FROM t ORDER BY id > 0, id", "low"),
+        ("SELECT risk FROM t ORDER BY id LIMIT (SELECT min(id) FROM t)", "low"),
+        ("SELECT DISTINCT first_value(risk) OVER (ORDER BY id) AS v FROM t", "low"),
+        ("SELECT max(CASE risk WHEN 'high' THEN 3 WHEN 'medium' THEN 2 ELSE 1 END) AS v FROM t", 3),
+        ("SELECT max(length(risk)) AS v FROM t", 6),
+    ],
+)
+def test_a_category_is_taken_where_its_order_changes_nothing(sql, wanted, readers, tmp_path):
+    assert rows(readers, *flow(tmp_path, sql)) == [(wanted,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "sections"),
+    [
+        ("SELECT arg_max(id, risk) AS v FROM t", {}),
+        ("SELECT array_agg(id ORDER BY risk) AS v FROM t", {}),
+        ("SELECT quantile_disc(risk, 0.5) AS v FROM t", {}),
+        ("SELECT rank() OVER (ORDER BY risk) AS v FROM t", {}),
+        ("SELECT id FROM t ORDER BY coalesce(risk, 'low') LIMIT 1", {}),
+        ("SELECT DISTINCT ON (id > 0) id FROM t ORDER BY id > 0, risk", {}),
+        ("SELECT t.id FROM t LEFT JOIN t u ON t.id = u.id AND 'low' < u.risk", {}),
+        ("SELECT max(r) AS v FROM (SELECT 'a' AS r UNION ALL SELECT arg_max(risk, id) FROM t)", {}),
+        ("SELECT greatest({r: risk}['r'], 'low') AS v FROM t", {}),
+        ("SELECT * FROM t", {"sinks": {"out": {"from": "q", "order_by": "risk"}}}),
+        ("SELECT max(r) AS v FROM s", {"state": {"s": {"start": "SELECT 'a' AS r", "next": "SELECT risk FROM t"}}}),
+        (
+            "SELECT rule_score(s) AS v FROM t",
+            {"state": {"s": {"start": "SELECT 1 AS rule_id, 'risk > ''low''' AS predicate, 1 AS weight"}}},
+        ),
+    ],
+)
+def test_the_input_is_refused_wherever_its_order_is_asked_for(sql, sections, tmp_path):
+    assert "input `t`: `risk` is read as text" in refusal(*flow(tmp_path, sql, **sections))

@@ -127,7 +127,6 @@ def test_a_comparison_that_text_would_answer_otherwise_is_refused(connected, dat
     for query, kind in {
         "SELECT max(r) AS r FROM t": "risk",
         "SELECT r FROM t WHERE r > 'low'": "risk",
-        "SELECT r FROM t WHERE ip < '10.0.0.1'": "inet",
         "SELECT r FROM t WHERE mail = 'ann@x'": "citext",
         "SELECT r FROM t WHERE mail IN ('ann@x', 'b', 'c', 'd', 'e')": "citext",
         "SELECT r FROM t WHERE mail LIKE 'ann%'": "citext",
@@ -143,6 +142,20 @@ def test_a_comparison_that_text_would_answer_otherwise_is_refused(connected, dat
         assert f"its type {kind} does" in refused.output, query
     sound = "SELECT r FROM t WHERE r = 'high' AND lower(mail || '') = 'ann@x' AND r || '' < 'low' AND doc LIKE '%1.0%'"
     assert values(connected, "typed", f"{sound} GROUP BY r, ip, town") == ["high"]
+    assert values(connected, "typed", "SELECT r FROM t WHERE lower(mail) = 'ann@x' AND ip > '10.0.0.1'") == ["high"]
+    declared = table("typed") | {"columns": {"r": "VARCHAR", "mail": "VARCHAR"}}
+    assert values(connected, "typed", "SELECT max(r) AS r FROM u WHERE mail = 'Ann@x'", u=declared) == ["high"]
+
+
+def test_an_item_of_an_array_of_enums_is_not_ordered_as_text(connected, database):
+    database.query(
+        "CREATE TYPE level AS ENUM ('low', 'high'); CREATE TABLE risks AS SELECT '{high}'::level[] AS levels"
+    )
+    assert values(connected, "risks", "SELECT levels[1] = 'high' AS v FROM t") == [True]
+    for item in "levels[1]", "array_reverse(levels[1:2])[1]":
+        workflow = connected.workflow({"t": table("risks")}, {"s": f"SELECT {item} > 'low' AS v FROM t"})
+        refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
+        assert "cannot be ordered" in refused.output
 
 
 def test_a_table_whose_rows_no_policy_shows_is_refused(connected, database):
@@ -191,21 +204,19 @@ def test_more_places_are_taken_if_no_output_or_text_shows_them(connected, databa
     lake.cluster.command("cancel", written)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: R2-N-postgres-more-places-pause-a-refresh"
-)
-def test_a_refresh_may_bring_more_places(connected, database, tmp_path):
-    lake = Lake(connected.cluster, tmp_path)
+def test_a_refresh_may_bring_more_places_if_they_are_declared(connected, database, tmp_path):
+    lake, source = Lake(connected.cluster, tmp_path), table("finer") | {"refresh": 1}
     database.query("CREATE TABLE finer AS SELECT 12.75 AS total")
-    run = lake.begin(table("finer") | {"refresh": 1}, "SELECT total FROM t")
+    declared = lake.begin(source | {"columns": {"total": "DECIMAL(12, 4)"}}, "SELECT total FROM t")
+    plain = lake.begin(source, "SELECT total FROM t")
     database.query("UPDATE finer SET total = 12.125")
     lake.tick(2)
-
-    def ending():
-        status = lake.cluster.status(run)
-        return status if status["phase"] == "finished" or "other types" in (status["reason"] or "") else None
-
-    assert wait_for("an end or a pause", ending)["phase"] == "finished"
+    lake.cluster.wait_for_phase(declared, "finished")
+    assert lake.totals(declared) == [Decimal("12.75"), Decimal("12.125")]
+    assert "under `columns`" in lake.cluster.wait_for_pause(plain, "other types")["reason"]
+    lake.cluster.command("cancel", plain)
+    workflow = lake.workflow({"t": table("finer") | {"columns": {"total": "DECIMAL(12, 2)"}}})
+    assert "`total`" in lake.cluster.run(workflow, lake.root, tmp_path / "cut", check=False).output
 
 
 @pytest.mark.parametrize("amounts", [["12.50", "12.75", "12.1000", "NULL"], ["10 / 3.0", "20 / 3.0", "2", "NULL"]])
@@ -268,88 +279,3 @@ def test_delivery_follows_a_tables_insert_rule(connected, database, tmp_path):
     (tmp_path / "w.yaml").write_text(json.dumps(parts))
     connected.cluster.run(tmp_path / "w.yaml", connected.root, tmp_path / "out")
     assert database.query("SELECT n FROM front UNION ALL TABLE audit") == [(7,), (7,)]
-
-
-def test_a_uuid_in_capitals_is_refused(connected, database):
-    database.query(f"CREATE TABLE ids AS SELECT '{UUID}'::uuid AS id, 1 AS n")
-    assert values(connected, "ids", f"SELECT n FROM t WHERE id = '{UUID}' ORDER BY id LIMIT 1") == [1]
-    workflow = connected.workflow({"t": table("ids")}, {"s": f"SELECT n FROM t WHERE id = '{UUID.upper()}'"})
-    refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
-    assert "in small letters" in refused.output
-
-
-def test_only_another_spelling_of_a_value_is_refused(connected, database):
-    database.query(
-        f"""CREATE TABLE routers (n int, ip inet, ip6 inet, net cidr, mac macaddr, id uuid);
-        INSERT INTO routers VALUES (1, '10.0.0.1', '2001:db8::1', '10.0.0.1', '08:00:2b:01:02:03', '{UUID}')"""
-    )
-    for rest, kind in {
-        "WHERE ip = net": "cidr",
-        "JOIN t u ON t.ip = u.net": "cidr",
-        "WHERE ip = '10.0.0.1/32'": "inet",
-        "WHERE ip6 = '2001:DB8:0::1'": "inet",
-        "WHERE net = '10.0.0.1'": "cidr",
-        "WHERE mac = '08-00-2B-01-02-03'": "macaddr",
-        f"WHERE id <= '{UUID.upper()}'": "uuid",
-    }.items():
-        workflow = connected.workflow({"t": table("routers")}, {"s": f"SELECT t.n FROM t {rest}"})
-        refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
-        assert f"its type {kind} does" in refused.output, rest
-    sound = f"""ip = '10.0.0.1' AND ip6 = '2001:db8::1' AND ip <> ip6 AND net = '10.0.0.1/32'
-        AND mac = '08:00:2b:01:02:03' AND coalesce(CAST(id AS TEXT), 'none') <> 'none'
-        AND upper(CAST(id AS TEXT)) = '{UUID.upper()}'"""
-    assert values(connected, "routers", f"SELECT n FROM t WHERE {sound}") == [1]
-
-
-@pytest.mark.parametrize(
-    ("kind", "plain", "other"),
-    [
-        ("uuid", UUID, UUID.upper()),
-        ("inet", "10.0.0.1", "10.0.0.1/32"),
-        ("inet", "2001:db8::1", "2001:DB8:0::1"),
-        ("cidr", "10.0.0.1/32", "10.0.0.1"),
-        ("macaddr", "08:00:2b:01:02:03", "08-00-2B-01-02-03"),
-    ],
-)
-def test_another_spelling_in_a_column_of_text_stops_the_run(connected, database, kind, plain, other):
-    database.query(
-        f"""DROP TABLE IF EXISTS known, seen; CREATE TABLE known AS SELECT '{plain}'::{kind} AS v;
-        CREATE TABLE seen (n, s) AS VALUES (1, '{plain}'), (2, 'none'), (3, '10.0.0'), (4, NULL), (5, '{other}')"""
-    )
-    for test in "JOIN t ON v = s", "WHERE s IN (SELECT v FROM t)", ", t WHERE NOT (s <> v OR n < 0)":
-        query = f"SELECT n FROM (SELECT * FROM u WHERE n < {{}}) u {test}"
-        assert values(connected, "known", query.format(5), u=table("seen")) == [1]
-        workflow = connected.workflow({"t": table("known"), "u": table("seen")}, {"s": query.format(6)})
-        reason = connected.cluster.wait_for_phase(connected.cluster.submit(workflow, connected.root), "failed")[
-            "reason"
-        ]
-        assert f"its type {kind} does" in reason and other in reason
-    assert values(connected, "known", "SELECT n FROM u JOIN t ON v || '' = s", u=table("seen")) == [1]
-
-
-def test_a_union_with_text_does_not_count_a_uuid_twice(connected, database):
-    database.query(f"CREATE TABLE spelt AS SELECT '{UUID}'::uuid AS id, '{UUID.upper()}'::text AS s")
-    steps = {"totals": "SELECT count(DISTINCT id) AS total FROM (SELECT id FROM t UNION ALL SELECT s FROM t)"}
-    run = connected.cluster.submit(connected.workflow({"t": table("spelt")}, steps), connected.root)
-    assert connected.cluster.command("status", run, "--follow", check=False).returncode or connected.totals(run) == [1]
-
-
-def test_a_uuid_that_is_cast_to_text_is_compared_as_text(connected, database):
-    database.query(
-        f"""CREATE TABLE hashed AS SELECT '{UUID}'::uuid AS id, '10.0.0.1'::cidr AS net, '10.0.0.1'::inet AS ip,
-        '08:00:2b:01:02:03'::macaddr AS mac, s
-        FROM unnest(ARRAY['{UUID}', '{UUID.upper()}', md5('a'), '10.0.0.1', '10.0.0.1/32', '08002B010203']) s"""
-    )
-    for query in (
-        "SELECT count(*) FROM t WHERE CAST(id AS TEXT) = s OR net::text = s OR mac::varchar = s",
-        "SELECT count(*) FROM t JOIN t u ON t.id::text = u.s",
-        "SELECT count(*) FROM (SELECT DISTINCT id::text AS ref FROM t) u JOIN t ON ref = s",
-        "SELECT count(*) FROM t WHERE s IN (SELECT id::text FROM t)",
-        f"SELECT count(*) FROM t WHERE id::text = '{UUID.upper()}'",
-    ):
-        [(expected,)] = database.query(f"WITH t AS (TABLE hashed) {query}")
-        assert values(connected, "hashed", query) == [expected], query
-    # PostgreSQL's cast would add the mask.
-    workflow = connected.workflow({"t": table("hashed")}, {"s": "SELECT s FROM t WHERE ip::text = '10.0.0.1/32'"})
-    refused = connected.cluster.command("submit", workflow, "--data", connected.root, check=False)
-    assert "its type inet does" in refused.output

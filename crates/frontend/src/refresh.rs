@@ -135,7 +135,8 @@ impl Worker {
         if submission.columns != previous.columns || check_fit(graph, &new_graph, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
-            return Err(Refusal::Invalid(format!("`{}` {cause}", refresh.join("` or `"))));
+            let hint = "a new run can declare the types under `columns`";
+            return Err(Refusal::Invalid(format!("`{}` {cause}; {hint}", refresh.join("` or `"))));
         }
         for (at, (old, new)) in definition.inputs.iter().zip(&submission.definition.inputs).enumerate() {
             // The places of a plain `numeric` are no part of its meaning, unless they show in a text.

@@ -89,7 +89,7 @@ impl Forest {
     fn pair_categories(&mut self, positions: &[usize]) -> Result<(), Unsettled> {
         let lists = match &self.library {
             Library::LightGbmUnpaired(lists) => lists.clone(),
-            Library::LightGbm if !positions.is_empty() => {
+            Library::LightGbm | Library::LightGbmWithRivals(_) if !positions.is_empty() => {
                 self.features.iter_mut().filter_map(|feature| feature.labels.take()).collect()
             }
             _ if positions.is_empty() => return Ok(()),
@@ -102,6 +102,7 @@ impl Forest {
             ));
         }
         positions.iter().zip(lists).for_each(|(&at, list)| self.features[at].labels = Some(list));
+        self.library = Library::LightGbm;
         Ok(())
     }
 

@@ -106,6 +106,8 @@ enum Library {
         /// How many trees the rounds up to the best have, if there are more.
         best_trees: Option<u32>,
     },
+    /// See [`Forest::rivals`].
+    LightGbmWithRivals(Vec<usize>),
 }
 
 impl Library {
@@ -155,6 +157,11 @@ impl Forest {
             _ => return Err(unknown.into()),
         };
         Ok(Self { digest: Digest::of(file).0, ..forest })
+    }
+
+    /// The features that may have been the ones with its lists of numbers as categories, unless they are booleans.
+    pub fn rivals(&self) -> &[usize] {
+        if let Library::LightGbmWithRivals(rivals) = &self.library { rivals } else { &[] }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! The library's Python side ends the file with the categories of each such column, without saying which that is. Usually
 //! they are the categorical features. But an ordered category counts as a number, and plain integers can be categorical.
+//! So the lists go to the categorical features only if no other pairing is possible, and otherwise a workflow must say.
 
 use serde_json::value::RawValue;
 
@@ -33,14 +34,14 @@ impl Seen {
         }
     }
 
-    /// The greatest of its values, if they may be the codes of so many categories.
-    fn last_code_among(self, categories: usize) -> Option<f64> {
+    /// Whether its values may be the codes of so many categories.
+    fn fits(self, categories: usize) -> bool {
         let (least, most) = match self {
-            Self::Nothing => return Some(-1.0),
+            Self::Nothing => return true,
             Self::Numbers { least, most } => (least, most),
             Self::Codes { most } => (0.0, most),
         };
-        (least >= 0.0 && least.fract() == 0.0 && most.fract() == 0.0 && most < categories as f64).then_some(most)
+        least >= 0.0 && least.fract() == 0.0 && most.fract() == 0.0 && most < categories as f64
     }
 }
 
@@ -67,19 +68,19 @@ pub(crate) fn add_labels(features: &mut [Feature], infos: &str, rest: &str) -> R
         }
         return Ok(Library::LightGbm);
     };
-    let labels = lists.iter().map(|list| read_labels(list)).collect::<Result<Vec<_>>>()?;
-    let is_its_own = |(list, &own): (usize, &usize)| {
-        let fit = |at: usize| seen[at].last_code_among(lists[list].len());
-        let is_full = |at: usize| fit(at) == Some(lists[list].len() as f64 - 1.0);
-        let is_rival = |at: usize| !declared.contains(&at) && fit(at).is_some() && (is_full(at) || !is_full(own));
-        // A number is never taken for a text, so a wrong pair with texts could not be called.
-        fit(own).is_some() && (matches!(labels[list], Labels::Texts(_)) || !(0..seen.len()).any(is_rival))
-    };
-    if !labels.is_empty() && (declared.len() != labels.len() || !declared.iter().enumerate().all(is_its_own)) {
-        return Ok(Library::LightGbmUnpaired(labels));
+    let labels = &lists.iter().map(|list| read_labels(list)).collect::<Result<Vec<_>>>()?;
+    let fits = |list: usize, at: usize| seen[at].fits(lists[list].len());
+    // A number is never taken for a text, so a wrong pair with texts could not be called.
+    let may_own =
+        |at: usize| (0..lists.len()).filter(move |&list| !matches!(labels[list], Labels::Texts(_)) && fits(list, at));
+    let rivals = Vec::from_iter((0..seen.len()).filter(|at| !declared.contains(at) && may_own(*at).next().is_some()));
+    let is_possible = declared.len() == lists.len() && declared.iter().enumerate().all(|(list, &at)| fits(list, at));
+    let flags_may_own = rivals.iter().flat_map(|&at| may_own(at)).any(|list| lists[list].len() <= 2);
+    if !labels.is_empty() && (!is_possible || flags_may_own) {
+        return Ok(Library::LightGbmUnpaired(labels.to_vec()));
     }
-    declared.into_iter().zip(labels).for_each(|(at, labels)| features[at].labels = Some(labels));
-    Ok(Library::LightGbm)
+    declared.into_iter().zip(labels).for_each(|(at, labels)| features[at].labels = Some(labels.clone()));
+    Ok(if rivals.is_empty() { Library::LightGbm } else { Library::LightGbmWithRivals(rivals) })
 }
 
 fn read_labels(list: &[&RawValue]) -> Result<Labels> {

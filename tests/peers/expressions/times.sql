@@ -40,7 +40,8 @@ to_date({{'2024-01-05', 'YYYY-MM-DD' ; '20240105', 'YYYYMMDD' ; '05/01/2024', 'D
 CAST(to_timestamp({{'2024-01-05 14:30:15', 'YYYY-MM-DD HH24:MI:SS' ; '05/01/2024 02:30 PM', 'DD/MM/YYYY HH12:MI AM' ; '2024-01-05', 'YYYY-MM-DD'}}) AS TIMESTAMP) -- as PostgreSQL
 {{to_date('2024-03', 'YYYY-MM') ; to_date('2024', 'YYYY') ; to_timestamp('2024-01-05 14', 'YYYY-MM-DD HH24')}}
 @hours = (closed - opened) * 20 ; (opened - date_trunc('day', opened)) + (opened - date_trunc('day', opened)) ; (closed - opened) - (opened - date_trunc('day', opened)) ; coalesce(20 * (closed - opened), closed - opened)
-{{extract(hour FROM @hours) ; CAST(@hours AS VARCHAR)}}
+extract(epoch FROM @hours)
+extract(day FROM (closed - opened) * 20) * 24 + extract(hour FROM (closed - opened) * 20)
 extract(day FROM {{INTERVAL '1 month 1 day' * 0.99 ; INTERVAL '1.3 weeks'}})
 opened + {{INTERVAL '1.3 years' ; -INTERVAL '1.3 years' ; INTERVAL '-1.33 decades' ; INTERVAL '1.3y 1.35 months' ; CAST(id || '.3 years' AS INTERVAL) ; INTERVAL '1.5' SECOND}}
 opened + INTERVAL '1.5' {{DAY ; HOUR}} -- refused: must be whole

@@ -120,7 +120,10 @@ pub fn cast_pairing(value: Expr, data_type: &DataType, by_name: ByName) -> Expr 
 
 /// The same, but a text loses the digits that a time's unit lacks. That is for a query that names the unit.
 pub fn cutting_cast(value: Expr, data_type: &DataType) -> Expr {
-    let value = ready_for_cast(value, data_type);
+    let is_measured =
+        |from: &DataType, to: &DataType| matches!((from, to), (DataType::Interval(_), DataType::Duration(_)));
+    let value =
+        convert_leaves(ready_for_cast(value, data_type), data_type, is_measured, kernels::intervals_as_durations);
     if value.data_type == *data_type {
         return value;
     }
@@ -200,12 +203,33 @@ pub fn ready_for_cast(value: Expr, to: &DataType) -> Expr {
         }
         (DataType::Duration(_), DataType::Interval(_)) => kernels::durations_as_intervals().apply(vec![value]),
         (from, DataType::Utf8) if kernels::has_own_text(from) => kernels::to_text().apply(vec![value]),
-        (from, _) => {
-            match baton_types::partly_cast(from, to, false, |from, to| kernels::has_own_text(from) && to.is_string()) {
-                wanted if wanted != *from => kernels::to_text_inside(&wanted).apply(vec![value]),
-                _ => value,
-            }
+        _ => {
+            let value = convert_leaves(
+                value,
+                to,
+                |from, to| kernels::has_own_text(from) && to.is_string(),
+                kernels::to_text_inside,
+            );
+            convert_leaves(
+                value,
+                to,
+                |from, to| matches!((from, to), (DataType::Duration(_), DataType::Interval(_))),
+                kernels::intervals_inside,
+            )
         }
+    }
+}
+
+/// Has a `kernel` do the part of a cast that is about the leaves which it `picks`.
+fn convert_leaves(
+    value: Expr,
+    to: &DataType,
+    picks: fn(&DataType, &DataType) -> bool,
+    kernel: fn(&DataType) -> kernels::Kernel,
+) -> Expr {
+    match baton_types::partly_cast(&value.data_type, to, false, picks) {
+        wanted if wanted != value.data_type => kernel(&wanted).apply(vec![value]),
+        _ => value,
     }
 }
 

@@ -26,7 +26,10 @@ pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;
 pub use quantiles::{Neighbour, interpolate, values_before};
 pub use texts::{has_own_text, to_text, to_text_inside};
-pub use times::{INTERVAL, durations_as_intervals, round_inside, round_timestamps, scale_spans, seconds_of_intervals};
+pub use times::{
+    INTERVAL, durations_as_intervals, intervals_as_durations, intervals_inside, round_inside, round_timestamps,
+    scale_spans, seconds_of_intervals,
+};
 
 use crate::{algebra::expr::constant_of, types::type_name};
 

@@ -11,7 +11,7 @@ use arrow::{
     error::ArrowError,
     temporal_conversions::{NANOSECONDS, NANOSECONDS_IN_DAY, SECONDS_IN_DAY},
 };
-use datafusion_common::Result;
+use datafusion_common::{Result, exec_err};
 
 use super::Kernel;
 
@@ -43,6 +43,28 @@ fn rounded(times: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
 /// A duration, as the days of 24 hours that fit into it and the rest. Arrow's cast would give only hours.
 pub fn durations_as_intervals() -> Kernel {
     Kernel::new("to_interval", Some(INTERVAL), |arguments| Ok(Arc::new(intervals(&arguments[0])?)))
+}
+
+/// The same for the durations in lists, structs or maps that are intervals in `wanted`.
+pub fn intervals_inside(wanted: &DataType) -> Kernel {
+    Kernel::of_leaves("inner_interval", wanted, |durations, to| Ok(cast(&intervals(durations)?, to)?))
+}
+
+/// The lengths of the intervals that are durations in `wanted`. A day has 24 hours.
+pub fn intervals_as_durations(wanted: &DataType) -> Kernel {
+    Kernel::of_leaves("to_duration", wanted, |spans, to| {
+        let DataType::Duration(unit) = to else { unreachable!("only intervals get another type") };
+        let tick = i128::from(nanoseconds_in(*unit));
+        let ticks = intervals(spans)?.try_unary(|it| {
+            let length = i128::from(it.days) * i128::from(NANOSECONDS_IN_DAY) + i128::from(it.nanoseconds);
+            match i64::try_from(length / tick) {
+                _ if it.months != 0 => exec_err!("a month has no fixed length, so it is no duration; write days"),
+                Ok(ticks) if length % tick == 0 => Ok(ticks),
+                _ => exec_err!("an interval is too long or too fine for a duration in {unit}"),
+            }
+        });
+        retyped(ticks?, to)
+    })
 }
 
 /// `date_part('epoch', interval)`, in which a year has 365.25 days, and each further month 30.

@@ -1,16 +1,22 @@
 //! `predict(model, features...)`. Each model becomes a function of its features, which is named by the model's contents.
 
-use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, Float64Array},
-    datatypes::{DataType, Decimal128Type, Float64Type},
+    datatypes::{DataType, Decimal128Type, Float32Type, Float64Type},
 };
 use baton_models::{Feature, Forest, Labels};
 use baton_types::in_plan;
 use datafusion_common::{Result, plan_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
-use datafusion_sql::sqlparser::ast::{self, FunctionArg::Unnamed, FunctionArgExpr, Spanned, VisitMut, VisitorMut};
+use datafusion_sql::sqlparser::ast::{
+    self, FunctionArg::Unnamed, FunctionArgExpr, Spanned, VisitMut, VisitorMut, visit_expressions,
+};
 
 use super::{bare, folded, folded_path, parts::name_as_written, path_of, quoted};
 use crate::{sql_error::SqlError, types::type_name};
@@ -74,21 +80,42 @@ fn check_features(model: &str, features: &[Feature], given: &[ast::FunctionArg])
     if given.len() != features.len() {
         return refuse(format!("the model `{model}` has {} features, and is given {}", features.len(), given.len()));
     }
-    for (position, (argument, own)) in (1..).zip(given.iter().zip(features)) {
+    let mut values = Vec::new();
+    for argument in given {
         let Unnamed(FunctionArgExpr::Expr(value)) = argument else {
             return refuse("`predict` takes its features by position".into());
         };
-        let Some([.., column]) = path_of(uncast(value)) else { continue };
-        let is_named = |feature: &Feature| feature.is_called(&column.value);
-        if let Some(right) = features.iter().position(is_named).filter(|_| !is_named(own)) {
-            return refuse(format!(
-                "`{}` is feature {} of `{model}`, but is given as feature {position}",
-                column.value,
-                right + 1
-            ));
+        values.push((value, columns_in(value)));
+    }
+    for (position, ((value, columns), own)) in (1..).zip(values.iter().zip(features)) {
+        let [column] = &columns[..] else { continue };
+        let Some(right) = features.iter().position(|it| it.is_called(column)).filter(|_| !own.is_called(column)) else {
+            continue;
+        };
+        // A feature may be computed from another, which is then in its own place too.
+        let is_derived =
+            path_of(uncast(value)).is_none() && values[right].1.iter().any(|it| features[right].is_called(it));
+        if !is_derived {
+            let cause = format!("`{column}` is feature {} of `{model}`, but is given as feature {position}", right + 1);
+            return refuse(cause);
         }
     }
     Ok(())
+}
+
+/// Their names, each once.
+fn columns_in(value: &ast::Expr) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    _ = visit_expressions(value, |part| {
+        if let Some([.., column]) = path_of(part)
+            && !column.value.starts_with('@')
+            && !names.iter().any(|name| name.eq_ignore_ascii_case(&column.value))
+        {
+            names.push(column.value.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names
 }
 
 fn uncast(value: &ast::Expr) -> &ast::Expr {
@@ -117,6 +144,7 @@ impl ScalarUDFImpl for Predict {
             (Some(Labels::LongIntegers(_)), DataType::Decimal128(_, 0)) => ANY_INTEGER,
             (Some(Labels::LongIntegers(_)), given) if given.is_integer() => ANY_INTEGER,
             (Some(Labels::LongIntegers(_) | Labels::Texts(_)), given) => given,
+            (Some(Labels::Numbers(_)), given @ DataType::Float32) | (None, given @ DataType::Boolean) => given,
             (_, given) if given.is_numeric() || given == DataType::Boolean => DataType::Float64,
             (_, given) => given,
         };
@@ -125,9 +153,29 @@ impl ScalarUDFImpl for Predict {
 
     /// DataFusion would hide the cause of an error in the coercion.
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        if self.forest.rivals().iter().any(|&at| arguments[at] != DataType::Boolean) {
+            let listed = (1..).zip(&self.forest.features).filter(|(_, feature)| feature.labels.is_some());
+            let listed = Vec::from_iter(
+                listed.map(|(at, it)| if it.name.is_empty() { format!("{at}") } else { it.name.clone() }),
+            )
+            .join(", ");
+            return plan_err!(
+                "the model's file does not say of which features its lists of categories are; name each `category` column \
+                 of the data frame that it was trained on, as in `{{path: ..., categories: [{listed:.1000}]}}`"
+            );
+        }
         for (position, (given, feature)) in (1..).zip(arguments.iter().zip(&self.forest.features)) {
+            if let (Some(Labels::Numbers(labels)), DataType::Float32) = (&feature.labels, given) {
+                if HashSet::<_>::from_iter(labels.iter().copied().map(bits_as_real)).len() < labels.len() {
+                    return plan_err!(
+                        "feature {position} has categories that a REAL cannot tell apart; give it a DOUBLE"
+                    );
+                }
+                continue;
+            }
             let (wanted, hint) = match type_for(&feature.labels) {
                 wanted if wanted == *given => continue,
+                DataType::Float64 if *given == DataType::Boolean => continue,
                 DataType::Utf8 => (
                     "a text",
                     "; declare a CSV file's column as VARCHAR under `columns`, or list the feature under the model's `codes`",
@@ -168,11 +216,39 @@ fn numbers(given: &ArrayRef, feature: &Feature) -> Vec<f64> {
     }
     let (floats, bits) = (|| given.as_primitive::<Float64Type>().iter(), |number: f64| (number + 0.0).to_bits());
     match &feature.labels {
-        Some(Labels::Texts(labels)) => codes(labels.iter().map(String::as_str), given.as_string::<i32>().iter()),
+        Some(Labels::Texts(labels)) => {
+            let all = labels.iter().map(String::as_str);
+            let texts = given.as_string::<i32>().iter();
+            match are_padded(labels) {
+                true => codes(all.map(unpadded), texts.map(|it| it.map(unpadded))),
+                false => codes(all, texts),
+            }
+        }
+        Some(Labels::Numbers(labels)) if let Some(reals) = given.as_primitive_opt::<Float32Type>() => {
+            codes(labels.iter().copied().map(bits_as_real), reals.iter().map(|it| Some(bits_as_real(it?.into()))))
+        }
         Some(Labels::LongIntegers(labels)) => {
             codes(labels.iter().copied(), given.as_primitive::<Decimal128Type>().iter())
         }
         Some(Labels::Numbers(labels)) => codes(labels.iter().copied().map(bits), floats().map(|it| it.map(bits))),
+        None if let Some(flags) = given.as_boolean_opt() => {
+            flags.iter().map(|it| it.map_or(f64::NAN, f64::from)).collect()
+        }
         Some(Labels::Codes) | None => floats().map(|number| number.unwrap_or(f64::NAN)).collect(),
     }
+}
+
+/// A database's driver gives the `real` 0.1 as the `DOUBLE` 0.1, and a cast gives 0.10000000149. Both are that `REAL`.
+fn bits_as_real(number: f64) -> u32 {
+    (number as f32 + 0.0).to_bits()
+}
+
+/// Whether spaces fill them to one width. A driver gives a `char(n)` so, and an input gives it without them.
+fn are_padded(labels: &[String]) -> bool {
+    let width = |label: &String| label.chars().count();
+    labels.iter().any(|label| label.ends_with(' ')) && labels.iter().all(|label| width(label) == width(&labels[0]))
+}
+
+fn unpadded(text: &str) -> &str {
+    text.trim_end_matches(' ')
 }
