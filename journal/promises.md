@@ -280,7 +280,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P171 | `check` points at every mistake, and an unknown key is an error. `until`, `$last`, `$iteration`, `in_flight` and `max_state_bytes` act as the sequential program says. | workflows, The sections | held | | At ab9d6347: `until`, `in_flight`, `$last` and `$iteration` in the record; an unknown key, staged. Not `max_state_bytes`. |
 | P172 | A parameter is a constant with its default's type, in any query or rule, and is never read as SQL. An unknown name is an error. | workflows, Parameters | held | | At ab9d6347: texts with quotes, SQL and `$a` came back unchanged; an unknown name is refused. |
 | P173 | A call of one of `functions` is its expression with each argument in parentheses, and `{file: x.sql}` is that file's text. | workflows, Functions | held | | Aimed at. |
-| P174 | `predict` gives what the LightGBM or XGBoost class that saved the model predicts, within 1e-6, with NULL and unseen categories as missing. The run keeps the model as it was at submission. Other models, and a feature in another's place, are refused. | workflows, Models | broken | R2-N-models-a-real-is-an-unseen-category | Aimed at. |
+| P174 | `predict` gives what the LightGBM or XGBoost library predicts from the saved file, within 1e-6, with NULL and unseen categories as missing. The run keeps the model as it was at submission. Other models, and a feature in another's place, are refused. | workflows, Models | held | | Aimed at. |
 | P175 | `rule_score` sums the weights of exactly the rules of that version that are true of the row, and `rules_hit` lists their ids, ascending. | workflows, Rule sets | held | | No breach in the record. |
 | P176 | An error's message quotes one row that really fails, and only to those who may read the run. | workflows, Errors | held | | At ab9d6347: 457 messages quote the one failing row. An outsider got no status of a restricted run. |
 | P177 | Delivered rows that are updated or deleted do not come again, and `baton delete` leaves them. Rows that a trigger drops are counted in `rows_not_taken`, and not sent again. | postgresql | broken | R2-K13 | Aimed at. |

@@ -12,4 +12,4 @@
 
 **Cost.** One comparison for each value.
 
-**What the file cannot show.** From version 2 on XGBoost does not save the value, and a class that loads the file forgets it too. The manual gives `nullif`.
+**What the file cannot show.** From version 2 on XGBoost does not save the value, and a class that loads the file forgets it too. So the manual promises what the loaded file predicts, and gives `nullif`.

@@ -1,6 +1,6 @@
 # Ordered categories were ordered as text
 
-**State:** fixed for runs of edition 4. Earlier runs keep the order of texts.
+**State:** fixed, also what is under Left: a key that only breaks a tie does not count. See [one type system](../one-type-system.md).
 
 **Found by** a test of a lead.
 

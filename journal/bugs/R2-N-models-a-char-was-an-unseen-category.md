@@ -8,10 +8,10 @@
 
 **Cause.** The model's categories had their padding, and a `char` is held without it.
 
-**Fix.** A `char` is compared with the categories as with any constant: their trailing spaces do not count. Of several equal ones it gets the one with its own width, or else the shortest.
+**Fix.** If spaces fill all of a feature's categories to one width, trailing spaces do not count. At first this went by the argument's [hidden type](../one-type-system.md).
 
 **Not taken.** Padding the value would fail a model that was trained on a run's output.
 
-**Test.** `tests/lake/test_subtypes.py::test_a_model_finds_a_char_among_its_categories`.
+**Test.** `tests/lake/test_postgres_texts.py::test_a_model_finds_a_char_or_a_real_among_its_categories`.
 
-**Cost.** A run of 150da0f5 that gives a `char` to a feature with padded categories is paused. Earlier runs do not know the column's type, and keep their scores.
+**Cost.** For such a feature `'P1'` is the category `'P1 '`, where the library would call it unseen.

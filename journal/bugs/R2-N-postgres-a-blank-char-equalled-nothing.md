@@ -1,6 +1,6 @@
 # A `char(n)` equalled no padded text
 
-**State:** fixed.
+**State:** ended by a new rule: a `char(n)` is text without its padding. The fix and the tests below are gone; see [one type system](../one-type-system.md).
 
 **Found by.** The second independent check of inputs and clients. The third found it after `ROLLUP` and beside a cast.
 

@@ -1,6 +1,6 @@
 # A join on a `char(n)` doubled rows
 
-**State:** fixed. No release had it.
+**State:** ended by a new rule: a `char(n)` is text without its padding. The fix and the tests below are gone; see [one type system](../one-type-system.md).
 
 **Found by.** The review of [the fix for a blank `char(n)`](R2-N-postgres-a-blank-char-equalled-nothing.md).
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each that gives items of its list keeps the doubt.
 
-**Test.** `tests/lake/test_subtypes.py::test_an_item_of_an_array_of_enums_is_not_ordered_as_text`.
+**Test.** `tests/lake/test_postgres_values.py::test_an_item_of_an_array_of_enums_is_not_ordered_as_text`.
 
 **Cost.** None.

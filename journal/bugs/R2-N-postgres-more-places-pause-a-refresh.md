@@ -1,6 +1,6 @@
 # A plain `numeric` with more places pauses a refresh
 
-**State:** open.
+**State:** fixed for a column that is declared under `columns`. Any other still pauses the run, whose reason says so.
 
 **Found by.** The review of the fixes for PostgreSQL inputs.
 
@@ -15,7 +15,9 @@ answers. A view that casts the column avoids it.
 Nothing else is open to one run. All versions of an output have one type, which readers and delivered tables have already taken. To round 12.125 changes an amount, and
 so does a `DOUBLE`. So the run can only stop, and a new run gets the new type.
 
-**Test.** `tests/lake/test_postgres_values.py::test_more_places_are_taken_if_no_output_or_text_shows_them`. Expected to fail:
-`tests/lake/test_postgres_values.py::test_a_refresh_may_bring_more_places`.
+**Not taken.** Refusing every refreshed plain `numeric` that is not declared. Most never get more places, and the pause loses nothing.
+
+**Test.** `tests/lake/test_postgres_values.py::test_more_places_are_taken_if_no_output_or_text_shows_them`. Also
+`test_a_refresh_may_bring_more_places_if_they_are_declared`.
 
 **Cost.** Nothing is rounded or lost.

@@ -1,6 +1,6 @@
 # An address in another spelling matched nothing
 
-**State:** fixed, but for bare digits among other texts.
+**State:** ended by a new rule: a `uuid` or an address is text. The fix and the tests below are gone; see [one type system](../one-type-system.md).
 
 **Found by.** The review of the fixes for PostgreSQL inputs.
 

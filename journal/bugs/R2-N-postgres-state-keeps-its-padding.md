@@ -1,6 +1,6 @@
 # State of the type `char(n)` kept its padding
 
-**State:** fixed. It was a regression of [the fix for padding](R2-N-postgres-a-blank-char-equalled-nothing.md).
+**State:** ended by a new rule: a `char(n)` is text without its padding. The fix and the tests below are gone; see [one type system](../one-type-system.md).
 
 **Found by:** the second review of that fix.
 

@@ -1,6 +1,6 @@
 # PostgreSQL's enums, addresses and `citext` were compared as text
 
-**State:** fixed.
+**State:** fixed. The input is refused for such a use, and addresses are plain text; see [one type system](../one-type-system.md). That text is ordered by bytes is no fault: DuckDB and Spark do the same.
 
 **Found by.** The round's opening check of the connectors.
 

@@ -1,6 +1,6 @@
 # N: a column forgets how it was computed
 
-**State:** fixed, but for what is under Left. **Found by:** the fixes for [Q10](R2-Q10-five-expressions.md) and [rounded integers](R2-N-sql-a-rounded-integer-was-divided-as-one.md).
+**State:** ended by a new rule: a duration is a length, and `/` of integers is refused. The fix and the tests below are gone; see [one type system](../one-type-system.md). **Found by:** the fixes for [Q10](R2-Q10-five-expressions.md) and [rounded integers](R2-N-sql-a-rounded-integer-was-divided-as-one.md).
 
 **How it showed.** If an earlier query selected `floor(n) AS v`, then `v / 2` truncated. If it selected twice a duration of 20 hours, that had the hour 16, and not 40.
 The `avg` of 20 and 44 hours had a day, where both peers give 32 hours.

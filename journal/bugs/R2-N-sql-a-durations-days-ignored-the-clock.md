@@ -1,6 +1,6 @@
 # N: a duration's days were not added on the clock
 
-**State:** fixed. **Found by:** following up a lead about `z + (y - z) / 2`.
+**State:** ended by a new rule: a duration is added by its length. The fix and the tests below are gone; see [one type system](../one-type-system.md). **Found by:** following up a lead about `z + (y - z) / 2`.
 
 **How it showed.** Noon on 2024-03-09 in New York, plus the difference of two timestamps that are 44 hours apart, was 09:00. With that session zone PostgreSQL and DuckDB give 08:00.
 

@@ -1,6 +1,6 @@
 # N: subtypes broke sound workflows
 
-**State:** fixed. No release had it. **Found by:** the review of the fixes for [columns](R2-N-sql-a-column-forgets-how-it-was-computed.md) and [`char(n)`](R2-N-postgres-a-blank-char-equalled-nothing.md).
+**State:** ended by a new rule: there are no subtypes. The fix and the tests below are gone; see [one type system](../one-type-system.md). **Found by:** the review of the fixes for [columns](R2-N-sql-a-column-forgets-how-it-was-computed.md) and [`char(n)`](R2-N-postgres-a-blank-char-equalled-nothing.md).
 
 | how it showed | cause | fix |
 | --- | --- | --- |

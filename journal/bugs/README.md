@@ -735,7 +735,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A fork of a fork rounded a state table that its file had given another type](R2-N-forks-kept-types-hid-a-changed-table.md) | fixed |
 | [A fork that reads more columns of a stream fails on a true copy of a batch](R2-N-forks-more-columns-of-a-true-copy-fail.md) | fixed |
 | [A month without a day failed the run](R2-N-functions-a-month-without-a-day-failed-the-run.md) | fixed |
-| [A doubt ended at another run's table](R2-N-inputs-a-doubt-ended-at-another-run.md) | fixed |
+| [A doubt ended at another run's table](R2-N-inputs-a-doubt-ended-at-another-run.md) | ended by a new rule |
 | [A pandas index of evenly spaced ids was NULL](R2-N-inputs-a-pandas-index-was-null.md) | fixed |
 | [A filtered refresh of copies paused for good](R2-N-inputs-a-refresh-of-copies-paused.md) | fixed |
 | [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed, but H8 is open again for files in the data root itself (`test_a_data_root_that_is_written_anew_fails_the_run`, a strict xfail) |
@@ -762,17 +762,17 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [An upgrade stopped ordinary runs over lake tables](R2-N-lake-an-upgrade-stopped-ordinary-runs.md) | fixed |
 | [Credentials for one prefix of the data root could not read it](R2-N-lake-credentials-for-one-prefix-were-refused.md) | fixed |
 | [Midnights in the folders of their own days were refused](R2-N-lake-midnights-in-their-own-folders-were-refused.md) | fixed |
-| [Ordered categories were ordered as text](R2-N-lake-ordered-categories-were-ordered-as-text.md) | fixed for runs of edition 4 |
+| [Ordered categories were ordered as text](R2-N-lake-ordered-categories-were-ordered-as-text.md) | fixed |
 | [R2-N: Partition values that were not matched, or had no text, became NULL](R2-N-lake-partition-values-became-null.md) | fixed |
 | [A `char(n)` was an unseen category](R2-N-models-a-char-was-an-unseen-category.md) | fixed |
-| [A `real` is an unseen category](R2-N-models-a-real-is-an-unseen-category.md) | open |
+| [A `real` is an unseen category](R2-N-models-a-real-is-an-unseen-category.md) | fixed |
 | [N: `status --workers` did not show a full disk](R2-N-operator-a-full-disk-was-not-shown.md) | fixed |
 | [A failed amendment took effect after later orders](R2-N-orders-a-failed-amendment-took-effect-late.md) | fixed |
 | [The list denied a run whose delete had failed](R2-N-orders-a-list-denied-a-run.md) | fixed |
 | [An acknowledged amendment was lost when the catalog came back empty](R2-N-orders-an-acknowledged-amendment-was-lost.md) | fixed |
-| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | fixed |
+| [A `char(n)` equalled no padded text](R2-N-postgres-a-blank-char-equalled-nothing.md) | ended by a new rule |
 | [A `uuid` that was cast to text still had its partner's spelling checked](R2-N-postgres-a-cast-uuid-fails-a-join.md) | fixed |
-| [A join on a `char(n)` doubled rows](R2-N-postgres-a-char-join-doubled-rows.md) | fixed |
+| [A join on a `char(n)` doubled rows](R2-N-postgres-a-char-join-doubled-rows.md) | ended by a new rule |
 | [A concurrent refresh of a materialized view refused a submission](R2-N-postgres-a-concurrent-refresh-refused-a-submission.md) | fixed |
 | [A view gave old rows with a function's new body](R2-N-postgres-a-replaced-function-met-old-rows.md) | fixed |
 | [A restart of the primary turned a refresh back](R2-N-postgres-a-restart-turned-a-refresh-back.md) | fixed |
@@ -781,10 +781,10 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [An upgrade failed a run for another spelling of a uuid](R2-N-postgres-an-upgrade-failed-a-run-for-a-spelling.md) | fixed |
 | [An upgrade paused runs that refresh a PostgreSQL table](R2-N-postgres-an-upgrade-paused-refreshes.md) | fixed |
 | [Delivery skipped a table's `INSERT` rules](R2-N-postgres-delivery-skipped-insert-rules.md) | fixed |
-| [A plain `numeric` with more places pauses a refresh](R2-N-postgres-more-places-pause-a-refresh.md) | open |
-| [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | fixed, but for bare digits among other texts |
+| [A plain `numeric` with more places pauses a refresh](R2-N-postgres-more-places-pause-a-refresh.md) | fixed for a declared column |
+| [An address in another spelling matched nothing](R2-N-postgres-other-spellings-matched-nothing.md) | ended by a new rule |
 | [Row-level security without a policy gave an empty input](R2-N-postgres-row-security-hid-every-row.md) | fixed |
-| [State of the type `char(n)` kept its padding](R2-N-postgres-state-keeps-its-padding.md) | fixed |
+| [State of the type `char(n)` kept its padding](R2-N-postgres-state-keeps-its-padding.md) | ended by a new rule |
 | [PostgreSQL's enums, addresses and `citext` were compared as text](R2-N-postgres-types-compared-as-text.md) | fixed |
 | [A missing value from pandas became NaN](R2-N-python-a-missing-value-became-nan.md) | fixed |
 | [A frame whose index repeats a column was refused](R2-N-python-a-repeated-index-was-refused.md) | fixed |
@@ -819,10 +819,10 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Every user of a machine could read the key of encrypted submissions](R2-N-security-the-catalogs-key-was-readable.md) | fixed |
 | [`baton up` forgot `--insecure`](R2-N-security-up-forgot-insecure.md) | fixed |
 | [N: the simulator's operator counted a draining machine toward a majority](R2-N-sim-the-operator-counted-a-draining-machine.md) | fixed |
-| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | fixed, but for what is under Left |
+| [N: a column forgets how it was computed](R2-N-sql-a-column-forgets-how-it-was-computed.md) | ended by a new rule |
 | [N: a constant beside a decimal lost its last zeros](R2-N-sql-a-constant-lost-its-last-zeros.md) | fixed |
 | [N: a `TIMESTAMPTZ` default moved a column to UTC](R2-N-sql-a-default-moved-a-column-to-utc.md) | fixed |
-| [N: a duration's days were not added on the clock](R2-N-sql-a-durations-days-ignored-the-clock.md) | fixed |
+| [N: a duration's days were not added on the clock](R2-N-sql-a-durations-days-ignored-the-clock.md) | ended by a new rule |
 | [N: a `FLOAT` times a quotient of decimals had 32 bits](R2-N-sql-a-float-times-a-quotient.md) | fixed |
 | [N: `-(0.1)` missed a `FLOAT`](R2-N-sql-a-negated-constant-missed-a-float.md) | fixed |
 | [N: `-0.10` matched no `FLOAT`](R2-N-sql-a-negative-constant-missed-a-float.md) | fixed |
@@ -835,7 +835,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: `date_bin` read its origin in UTC](R2-N-sql-bins-began-in-utc.md) | fixed |
 | [N: `nullif` took the type of its second argument](R2-N-sql-nullif-took-the-type-of-its-second-argument.md) | fixed |
 | [N: `preview` refused a step with an interval or a column `_version`](R2-N-sql-preview-refused-sound-steps.md) | fixed |
-| [N: subtypes broke sound workflows](R2-N-sql-subtypes-broke-sound-workflows.md) | fixed |
+| [N: subtypes broke sound workflows](R2-N-sql-subtypes-broke-sound-workflows.md) | ended by a new rule |
 | [N: The tests counted a worker whose metrics did not arrive as zero](R2-N-tests-an-unanswered-scrape-counted-as-zero.md) | fixed in the harness |
 | [N: Expected failures that passed by chance](R2-N-tests-expected-failures-passed-by-chance.md) | fixed |
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
