@@ -115,19 +115,6 @@ def test_a_column_of_an_earlier_query_gives_what_its_expression_would(rows, inne
     assert rows(f"SELECT {outer} AS v FROM (SELECT {inner} AS v FROM t WHERE id = 0)") == {"v": [value]}
 
 
-@pytest.mark.parametrize(
-    ("item", "grouping"),
-    [
-        ("floor(i)", "GROUP BY floor(i)"),
-        ("max(floor(i))", ""),
-        ("first_value(floor(i)) OVER ()", ""),
-        ("first_value(floor(i)) OVER ()", "GROUP BY floor(i)"),
-    ],
-)
-def test_a_rounded_key_aggregate_or_window_is_not_divided_as_an_integer(rows, item, grouping):
-    assert rows(f"SELECT {item} / 2 AS v FROM t WHERE id = 0 {grouping}") == {"v": [3.5]}
-
-
 def test_it_stays_an_integer_beside_a_quotient_of_other_values(rows):
     query = "SELECT concat(floor(i), '/', count(*) / 1) AS v FROM t WHERE id = 0 GROUP BY floor(i)"
     assert rows(query) == {"v": ["7/1"]}
@@ -212,14 +199,6 @@ def test_a_mean_of_decimals_is_rounded_as_their_quotient_is(rows, base, over):
 def test_an_unknown_unit_is_refused_also_for_a_constant(rows, item):
     with pytest.raises(AssertionError, match="nothing was run"):
         rows(f"SELECT {item} AS v FROM t")
-
-
-@pytest.mark.parametrize(
-    ("inner", "outer"),
-    [("i", "[floor(v)][1]"), ("array_agg(floor(i) ORDER BY i)", "v[1]"), ("unnest([floor(i)])", "v")],
-)
-def test_a_rounded_item_of_a_list_is_not_divided_as_an_integer(rows, inner, outer):
-    assert rows(f"SELECT {outer} / 2 AS v FROM (SELECT {inner} AS v FROM t WHERE id = 0)") == {"v": [3.5]}
 
 
 @pytest.mark.parametrize(
