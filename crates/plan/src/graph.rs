@@ -2,7 +2,7 @@
 //!
 //! Columns are positions. A step that several queries read is one node with several readers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::ScalarValue;
