@@ -21,7 +21,7 @@ from harness import Cluster, claims_data
 
 # One claim in `$per / 4` is to be flagged.
 WORKFLOW = "params: {per: 400}\n" + (measure.ROOT / "examples/calibrate.yaml").read_text().replace(
-    "* 400 /", "* $per /"
+    "* 400 //", "* $per //"
 )
 VALUES = range(310, 510, 10)
 

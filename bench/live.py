@@ -40,7 +40,7 @@ state:
   thresholds:
     start: SELECT region, 400 AS cutoff FROM range(64) AS r(region)
     next: >
-      SELECT region, cutoff + coalesce(greatest(-10, least(10, flagged * 1000 / claims - 10)), 0)
+      SELECT region, cutoff + coalesce(greatest(-10, least(10, flagged * 1000 // claims - 10)), 0)
       FROM thresholds LEFT JOIN load USING (region)
 carry:
   history:
@@ -52,7 +52,7 @@ carry:
 steps:
   arrivals: SELECT provider_id, count(*) AS claims, sum(amount_cents) AS cents FROM live GROUP BY provider_id
   scored: >
-    SELECT live.*, cutoff, 100 * amount_cents / coalesce(cents / claims, 90000) AS score
+    SELECT live.*, cutoff, 100 * amount_cents // coalesce(cents // claims, 90000) AS score
     FROM live LEFT JOIN history USING (provider_id) JOIN thresholds USING (region)
   load: SELECT region, count(*) AS claims, count(*) FILTER (WHERE score > cutoff) AS flagged FROM scored GROUP BY region
   flagged: SELECT * FROM scored WHERE score > cutoff

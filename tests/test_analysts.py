@@ -45,7 +45,7 @@ steps:
 sinks:
   out: {{from: out, order_by: [a]}}
 """
-USUAL = {"iterations": 2, "key": "claim_id / 100", "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
+USUAL = {"iterations": 2, "key": "claim_id // 100", "next": "SELECT k + 1 FROM knob", "out": "SELECT k AS a FROM knob"}
 TOO_LARGE = {
     "sink": {"out": "SELECT a, b FROM pairs"},
     "groups": {"out": "SELECT count(*) AS a FROM (SELECT a * 1000000 + b FROM pairs GROUP BY 1)"},
@@ -141,7 +141,7 @@ def peak_bytes(node):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
 
 
-@pytest.mark.parametrize("key", ["claim_id / 100", "channel"], ids=["bit by bit", "in one batch"])
+@pytest.mark.parametrize("key", ["claim_id // 100", "channel"], ids=["bit by bit", "in one batch"])
 @pytest.mark.parametrize("what", TOO_LARGE)
 def test_a_run_that_outgrows_its_workers_is_paused_alone(tmp_path, data, what, key):
     steps = USUAL | TOO_LARGE[what] | {"key": key}

@@ -69,8 +69,8 @@ def test_a_function_that_gives_a_number_is_no_columns_position(rows, keys):
 @pytest.mark.parametrize(
     "source",
     [
-        "t GROUP BY h = 0, nullif(12 / h * 0, 0)",
-        "(SELECT id, h, nullif(12 / h * 0, 0) AS key FROM t) GROUP BY h = 0, key",
+        "t GROUP BY h = 0, nullif(12 // h * 0, 0)",
+        "(SELECT id, h, nullif(12 // h * 0, 0) AS key FROM t) GROUP BY h = 0, key",
     ],
 )
 def test_an_error_in_a_dropped_groups_key_spoils_no_other_median(rows, source):
@@ -165,7 +165,7 @@ def test_the_cast_of_a_near_half_does_not_depend_on_its_neighbours(rows):
 
 
 @pytest.mark.parametrize(
-    "keys", [("(i + 1) * k", "i + 1 * k"), ("i", "CAST(i AS VARCHAR)"), ("i / 20", "i::DOUBLE / 20")]
+    "keys", [("(i + 1) * k", "i + 1 * k"), ("i", "CAST(i AS VARCHAR)"), ("i // 20", "i::DOUBLE / 20")]
 )
 def test_keys_and_windows_may_differ_only_in_brackets_or_casts(rows, keys):
     def ranks(first, second):

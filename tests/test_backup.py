@@ -27,7 +27,7 @@ steps:
   many: SELECT claim_id, notes, sha256(notes || claim_id) AS noise FROM claims WHERE $iteration = 2
 sinks: {few: {from: few}, many: {from: many}}
 """
-FAILING = "loop: {iterations: 3}\nsteps: {s: SELECT 1 / (2 - $iteration) AS n}\nsinks: {out: {from: s}}"
+FAILING = "loop: {iterations: 3}\nsteps: {s: SELECT 1 // (2 - $iteration) AS n}\nsinks: {out: {from: s}}"
 
 
 def submit(cluster, folder, workflow, id, data="synthetic:claims=60000,seed=1"):

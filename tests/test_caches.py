@@ -98,9 +98,9 @@ def test_order_by_is_not_taken_for_a_group_key_that_datafusion_names_alike(answe
 def test_an_earlier_run_does_not_hide_an_error(answer):
     """A division before a filter and the same one after it give the same rows, if both succeed."""
     halves = "SELECT {0} FROM {1} WHERE d = 1 UNION ALL SELECT {0} FROM {1} WHERE d = 2"
-    before = "WITH s AS (SELECT 6 / d AS q, d FROM t) " + halves.format("q", "s")
+    before = "WITH s AS (SELECT 6 // d AS q, d FROM t) " + halves.format("q", "s")
     fresh = answer(before)
-    assert answer(halves.format("6 / d AS q", "t")) == [(3,), (3,), (6,), (6,)]
+    assert answer(halves.format("6 // d AS q", "t")) == [(3,), (3,), (6,), (6,)]
     assert isinstance(answer(before), str) == isinstance(fresh, str)
 
 

@@ -67,7 +67,7 @@ def test_no_version_stands_in_for_one_that_a_run_never_had(page, cluster, tmp_pa
 
 
 def test_the_version_in_which_a_run_failed_is_previewed(page, cluster, tmp_path):
-    steps = {"n": "SELECT $iteration AS id", "s": "SELECT 1 / (7 - id) AS id FROM n"}
+    steps = {"n": "SELECT $iteration AS id", "s": "SELECT 1 // (7 - id) AS id FROM n"}
     cluster.wait_for_phase(run := submit(cluster, tmp_path, 9, steps=steps, sinks={"s": {"from": "s"}}), "failed")
     page.goto(address(cluster, f"runs/{run}/preview?step=n"))
     enter(page.get_by_label("Version", exact=True), 7)

@@ -92,10 +92,10 @@ data:
 @pytest.mark.parametrize(
     ("predicate", "guard", "saved"),
     [
-        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a / b > 5'", "", 21),
-        ("'a < ' || CAST(720 - $iteration AS VARCHAR) || ' OR a / b > 5'", "", 21),
-        ("'a / b > 5 AND a > ' || CAST(719 - $iteration AS VARCHAR)", "", 21),
-        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a / b > 5'", "AND b > 0", 30),
+        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a // b > 5'", "", 21),
+        ("'a < ' || CAST(720 - $iteration AS VARCHAR) || ' OR a // b > 5'", "", 21),
+        ("'a // b > 5 AND a > ' || CAST(719 - $iteration AS VARCHAR)", "", 21),
+        ("'a > ' || CAST(719 - $iteration AS VARCHAR) || ' AND a // b > 5'", "AND b > 0", 30),
     ],
 )
 def test_a_rule_fails_for_a_row_far_below_the_cutoff(predicate, guard, saved, cluster, other_ways, tmp_path):
@@ -254,7 +254,7 @@ def test_the_message_quotes_the_row_in_which_the_error_arose(query, cluster, oth
     """Also if it reaches the result in another row. The column that nothing reads is not read for the message."""
     rows = "i AS id, 'cannot cast' || repeat('!', 99) AS note, 'unread' AS other, 7 AS paid, if(i = 812, 3, 9) AS items"
     duckdb.sql(f"COPY (SELECT {rows} FROM range(5000) r(i)) TO '{tmp_path}/t.parquet'")
-    steps = {"ratios": "SELECT *, paid / (items - $iteration) AS ratio FROM t", "result": query}
+    steps = {"ratios": "SELECT *, paid // (items - $iteration) AS ratio FROM t", "result": query}
     workflow = {"inputs": {"t": "t.parquet"}, "loop": {"iterations": 5}, "steps": steps}
     (tmp_path / "w.yaml").write_text(json.dumps(workflow | {"sinks": {"out": {"from": "result"}}}))
     for way in cluster, *other_ways.values():

@@ -165,7 +165,7 @@ def test_why_not_names_the_step_with_the_row_and_its_state(cluster, claims):
 
 
 def test_why_searches_a_window_of_a_long_history(cluster, tmp_path):
-    text = "loop: {iterations: 1200, in_flight: 50}\nsteps: {s: SELECT $iteration / 100 AS id}\nsinks: {s: {from: s}}"
+    text = "loop: {iterations: 1200, in_flight: 50}\nsteps: {s: SELECT $iteration // 100 AS id}\nsinks: {s: {from: s}}"
     (tmp_path / "long.yaml").write_text(text)
     cluster.wait_for_phase(run := cluster.submit(tmp_path / "long.yaml", tmp_path), "finished")
     assert "only versions 201 to 1200" in refusal(cluster, "why", run, "s", 1)

@@ -732,7 +732,7 @@ def test_an_overflow_is_an_error(expression, cluster, tmp_path):
 
 
 def test_a_null_safe_equality_in_a_later_on_is_no_key(cluster, tmp_path):
-    pairs = "t a CROSS JOIN t b JOIN t c ON (10 / a.x IS NOT DISTINCT FROM b.x)"
+    pairs = "t a CROSS JOIN t b JOIN t c ON (10 // a.x IS NOT DISTINCT FROM b.x)"
     conditions = [
         f"(SELECT count(*) FROM {pairs} AND c.x = b.x + 100) = 0",
         f"(SELECT count(*) FROM {pairs} AND c.x = b.x AND a.x > 0) = 2",

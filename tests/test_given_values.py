@@ -235,7 +235,7 @@ def test_state_in_json_is_exact_inside_a_struct(client, cluster):
     assert rows(finished(client.run(f"{run.id}-json")).state("s")) == [{"v": {"low": 1, "high": 2}}]
 
 
-@pytest.mark.parametrize("column", ["100 / items", "INTERVAL '30 days'"])
+@pytest.mark.parametrize("column", ["100 // items", "INTERVAL '30 days'"])
 def test_why_not_names_the_guard_that_dropped_a_row(client, column):
     steps = {"scored": f"SELECT *, {column} AS odd FROM t", "s": "SELECT k FROM scored WHERE items <> 0"}
     run = finished(client.submit(workflow("", inputs={"t": "t/"}, steps=steps), {"t/": [{"k": 1, "items": 0}]}))

@@ -52,7 +52,7 @@ def test_an_error_that_only_a_start_would_meet_fails_no_fork(runs):
         "loop": {"iterations": 2},
         "state": {"bar": {"start": "SELECT max(ratio) AS most FROM ratios"}},
         "steps": {
-            "ratios": "SELECT lines, paid / (lines - $free) AS ratio FROM claims",
+            "ratios": "SELECT lines, paid // (lines - $free) AS ratio FROM claims",
             "result": "SELECT ratio FROM ratios WHERE lines > $iteration",
         },
         "sinks": {"out": {"from": "result"}},
@@ -108,7 +108,7 @@ def test_a_fork_reads_more_columns_only_of_batches_that_were_not_written_again(r
 
 def test_the_failed_iteration_is_previewed_only_with_the_batch_that_it_read(runs, cluster):
     write_days(runs)
-    runs.failure(run := runs.submit(DAILY | giving("SELECT 100 / (300 - paid) AS ratio FROM today")))
+    runs.failure(run := runs.submit(DAILY | giving("SELECT 100 // (300 - paid) AS ratio FROM today")))
     preview = "preview", run, "today", "--at", 3
     assert answers(cluster, *preview) == [{"paid": 300}]
     runs.batch(3, {"paid": [250]})
@@ -260,7 +260,7 @@ def test_a_forks_failed_iteration_is_previewed_stream_by_stream(runs, cluster):
     write_days(runs)
     write_days(runs, "late")
     both = DAILY | {"inputs": DAILY["inputs"] | {"late": "late/{iteration}/"}}
-    both |= giving("SELECT 1 / (300 - late) AS ratio FROM pairs")
+    both |= giving("SELECT 1 // (300 - late) AS ratio FROM pairs")
     both["steps"]["pairs"] = "SELECT t.paid, l.paid AS late FROM today t, late l"
     runs.failure(fork := runs.fork(runs.finish(DAILY), 1, "--file", runs.file(both)))
     runs.batch(3, {"paid": [5]}, "late")

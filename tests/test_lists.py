@@ -10,7 +10,7 @@ from harness.secured import SecuredCluster, request
 
 
 def submit(ask, data, number):
-    sql = "SELECT 1 / ($iteration - 1) AS n" if number % 20 == 0 else "SELECT 1 AS n"
+    sql = "SELECT 1 // ($iteration - 1) AS n" if number % 20 == 0 else "SELECT 1 AS n"
     workflow = f"name: w{number % 2}\nloop: {{iterations: 1}}\nsteps: {{s: {sql}}}\nsinks: {{out: {{from: s}}}}"
     body = {"id": f"run-{number}", "workflow": workflow, "data": str(data), "owner": f"owner-{number % 3}"}
     wait_for("the submission", lambda: ask("POST", "/v1/runs", body=body).status == 200)

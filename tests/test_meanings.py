@@ -107,11 +107,11 @@ def test_what_would_be_misread_names_the_spelling_to_use(cluster, tmp_path, item
 
 def test_the_largest_unsigned_number_stays_whole(cluster, tmp_path):
     conditions = [
-        "hash / 10 = 1844674407370955161 AND hash / ten = 1844674407370955161",
+        "hash // 10 = 1844674407370955161 AND hash // ten = 1844674407370955161",
         "hash % 10 = 5 AND hash % ten = 5",
-        "coalesce(hash, -1) = hash AND coalesce(hash, -1) / 10 = 1844674407370955161",
+        "coalesce(hash, -1) = hash AND coalesce(hash, -1) // 10 = 1844674407370955161",
         "hash / 18446744073709551616 = 1.0 AND hash > -1",
-        "hash / 4 - hash / 2 = -4611686018427387904",
+        "hash // 4 - hash // 2 = -4611686018427387904",
     ]
     assert_all_true(cluster, tmp_path, {"hash": pa.array([2**64 - 1], pa.uint64()), "ten": [10]}, conditions)
 
@@ -132,7 +132,7 @@ def test_the_types_of_results(cluster, tmp_path):
         "m * x": pa.float64(),
         "coalesce(m, x)": pa.float64(),
         "2 * 1.15": pa.float64(),
-        "w / 10": pa.uint64(),
+        "w // 10": pa.uint64(),
         "w - 10": pa.int64(),
         "d + INTERVAL '1 month'": pa.date32(),
         "d + INTERVAL '1 hour'": pa.timestamp("us"),

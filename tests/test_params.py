@@ -37,10 +37,10 @@ def test_a_default_gives_the_type_and_a_setting_the_value(cluster, tmp_path):
 @pytest.mark.parametrize(
     ("sql", "want"),
     [
-        ("SELECT 5-$less, -$less, '$two', 7 / $two, 7 / $half", [(8, 3, "$two", 3, 14.0)]),
+        ("SELECT 5-$less, -$less, '$two', 7 // $two, 7 / $half", [(8, 3, "$two", 3, 14.0)]),
         ("SELECT id FROM t ORDER BY id DESC LIMIT $two", [(2,), (3,)]),
         ("SELECT $two AS k, count(*) FROM t GROUP BY 1 ORDER BY k", [(2, 3)]),
-        ("SELECT id / $two, count(*) FROM t GROUP BY id / $two", [(0, 1), (1, 2)]),
+        ("SELECT id // $two, count(*) FROM t GROUP BY id // $two", [(0, 1), (1, 2)]),
         ("SELECT lag(id, $two) OVER (ORDER BY id) FROM t", [(1,), (None,), (None,)]),
         ("SELECT sum(id) OVER (ORDER BY id ROWS $two PRECEDING) FROM t", [(1,), (3,), (6,)]),
         ("SELECT CAST($day + INTERVAL $two DAY AS DATE), round(1.2345, $two)", [(date(2024, 3, 1), 1.23)]),

@@ -149,7 +149,7 @@ def test_failures_are_exceptions_that_say_what_to_do(cluster, tmp_path):
         client.submit(COUNT | {"steps": {"one": "SELECT nothing"}}, tmp_path)
     assert "nothing" in refused.value.diagnostics[0].cause
 
-    run = client.submit(COUNT | {"steps": {"one": "SELECT 1 / (3 - $iteration) AS n"}}, tmp_path, id="-python")
+    run = client.submit(COUNT | {"steps": {"one": "SELECT 1 // (3 - $iteration) AS n"}}, tmp_path, id="-python")
     with pytest.raises(baton.RunError, match="zero") as failed:
         run.wait(progress=False)
     assert failed.value.status.saved_version == 2 and len(run.results("out")) == 2

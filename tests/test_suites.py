@@ -47,6 +47,9 @@ def surprises(answers, data, cluster, folder):
     """A line for each (query, DuckDB's rows) that is not answered as it should be. They share a run if that works."""
     name = f"{answers[0][0].name}-{len(answers)}"
     workflow = write_workflow([query for query, _ in answers], folder / f"{name}.yaml")
+    # The suites' `/` of integers is SQLite's and DuckDB's with `integer_division`.
+    if any("/" in query.sql for query, _ in answers):
+        baton("check", workflow, "--data", data, "--fix", check=False)
     done = cluster.run(workflow, data, folder / name, check=False)
     if done.returncode == 0:
         sinks = oracle.read_output(folder / name)

@@ -97,7 +97,7 @@ def second_batch(text):
 
 
 ERRORS = {
-    "row": (query("SELECT note, 1 / (id - 2) AS x FROM claims"), "step `bad`: division by zero"),
+    "row": (query("SELECT note, 1 // (id - 2) AS x FROM claims"), "step `bad`: division by zero"),
     "cast": (query("SELECT CAST(note AS INT) AS x FROM claims"), "step `bad`: a value cannot be cast"),
     "megabytes": (query("SELECT CAST(repeat(note, 400000) AS INT) AS x FROM claims"), "step `bad`"),
     "timestamp": (query("SELECT to_timestamp(note) AS x FROM claims"), "step `bad`"),

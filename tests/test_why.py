@@ -211,7 +211,7 @@ def test_a_row_that_was_never_released_is_not_said_to_be_in_the_sink(cluster, tm
     def finding(*words):
         return cluster.command("why", run, "out", "--not", *words, check=False).stderr
 
-    state = {"k": {"start": "SELECT 1 AS n", "next": "SELECT 10 / (2 - $iteration) FROM k"}}
+    state = {"k": {"start": "SELECT 1 AS n", "next": "SELECT 10 // (2 - $iteration) FROM k"}}
     files, sql = {"t/1.csv": "id\n1\n"}, "SELECT id FROM t WHERE id > 0"
     run = cluster.submit(*write(tmp_path, files, sql, {"path": "t/"}, state=state, loop={"iterations": 4}))
     cluster.wait_for_phase(run, "failed")

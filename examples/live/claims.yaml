@@ -33,13 +33,13 @@ carry:
 
 steps:
   aims: >
-    SELECT region, 800 - 600 * count(*) FILTER (WHERE is_fraud) / count(*) AS cutoff FROM verdicts GROUP BY region
+    SELECT region, 800 - 600 * count(*) FILTER (WHERE is_fraud) // count(*) AS cutoff FROM verdicts GROUP BY region
   arrivals: >
     SELECT provider_id, count(*) AS claims, coalesce(sum(amount_cents), 0) AS cents
     FROM live WHERE provider_id IS NOT NULL GROUP BY provider_id
   # A claim's amount, in percent of its provider's usual one.
   scored: >
-    SELECT c.*, 100 * c.amount_cents / greatest(1, coalesce(h.cents / h.claims, 90000)) AS score
+    SELECT c.*, 100 * c.amount_cents // greatest(1, coalesce(h.cents // h.claims, 90000)) AS score
     FROM live c LEFT JOIN history h USING (provider_id)
   flagged: >
     SELECT s.*, t.cutoff FROM scored s JOIN thresholds t USING (region) WHERE s.score > t.cutoff

@@ -21,11 +21,11 @@ class Corners:
     def case(self):
         rng = self.rng
         steps = {
-            "shares": "SELECT id, 6 / z AS k, z FROM a",
+            "shares": "SELECT id, 6 // z AS k, z FROM a",
             "few": f"SELECT * FROM b WHERE id < {rng.choice(['0', '1', '$iteration - 2'])}",
             "found": rng.choice([self.joins, self.joins, self.subqueries, self.correlated, self.correlated])(),
             "shown": f"SELECT * FROM found WHERE {rng.choice(['z <> 0', 'z <> 0', 'id < $iteration - 1', 'true'])}",
-            "share": f"SELECT 6 / ({rng.choice([2, 4, 4, 4, 9])} - $iteration) AS v",
+            "share": f"SELECT 6 // ({rng.choice([2, 4, 4, 4, 9])} - $iteration) AS v",
         }
         feedback = rng.choice(["SELECT * FROM share", "SELECT v + 0 FROM share", steps["share"]])
         workflow = {
@@ -54,13 +54,13 @@ class Corners:
             "{}.k",
             "{}.k + 1",
             "{}.id + 7",
-            "{}.k / {divisor}.z",
-            "{}.id / ({divisor}.z + $iteration - 3)",
+            "{}.k // {divisor}.z",
+            "{}.id // ({divisor}.z + $iteration - 3)",
         ]
         return self.rng.choice(forms).format(name, divisor=divisor)
 
     def scalar(self):
-        item = self.rng.choice(["s.k", "max(s.k)", "6 / count(*)"])
+        item = self.rng.choice(["s.k", "max(s.k)", "6 // count(*)"])
         return f"(SELECT {item} FROM {self.source()} s)"
 
     def test(self, names):
@@ -68,7 +68,7 @@ class Corners:
         return rng.choice(
             [
                 f"{self.value(name)} > {rng.choice([0, 1, 9])}",
-                f"6 / {name}.z > 1",
+                f"6 // {name}.z > 1",
                 f"{name}.z <> 0",
                 rng.choice([f"$iteration > {rng.randint(1, 4)}"] * 3 + ["1 = 0"]),
                 f"{self.value(name)} = {self.scalar()}",
@@ -105,7 +105,7 @@ class Corners:
     def correlated(self):
         rng, rows = self.rng, self.rng.choice(["a", "b", "b", "few"])
         own = f"SELECT {self.value('s', 'o')} AS k FROM {rows} s WHERE s.id <> o.id"
-        having = self.shuffled(["max(s.k) >= 0", "6 / count(*) > 1"])
+        having = self.shuffled(["max(s.k) >= 0", "6 // count(*) > 1"])
         placed = f"SELECT row_number() OVER (PARTITION BY {self.value('s', 'o')} ORDER BY s.id) AS r FROM {rows} s"
         value = rng.choice(
             [

@@ -42,7 +42,7 @@ class Hazardous(Safe):
             is_hit += f" AND $iteration = {self.randint(2, 5)}"
         return self.choice(
             [
-                f"({column} / CASE WHEN {is_hit} THEN 0 ELSE 1 END)",
+                f"({column} // CASE WHEN {is_hit} THEN 0 ELSE 1 END)",
                 f"({column} + (CASE WHEN {is_hit} THEN 9223372036854775807 ELSE -1 END + 1))",
                 f"CAST(CASE WHEN {is_hit} THEN 'x' ELSE CAST({column} AS VARCHAR) END AS BIGINT)",
             ]

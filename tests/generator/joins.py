@@ -58,7 +58,7 @@ class Joins:
         """`value`, which may be made an error where `zero` is."""
         if self.hazards and self.rng.random() < chance:
             self.hazards -= 1
-            return f"{value} + 0 / {zero}"
+            return f"{value} + 0 // {zero}"
         return value
 
     def source(self):

@@ -143,7 +143,7 @@ class Queries:
                 f"{mine} NOT IN (SELECT {theirs} {source}{self._where(other.scope('b'))})",
                 f"EXISTS (SELECT 1 {source} WHERE {self._equality(table, other)})",
                 f"NOT EXISTS (SELECT 1 {source} WHERE {self._equality(table, other)})",
-                f"{mine} < (SELECT max({theirs}) / 2 {source})",
+                f"{mine} < (SELECT max({theirs}) // 2 {source})",
                 f"{mine} >= (SELECT min({theirs}) {source} WHERE {self._equality(table, other)})",
             ]
         )

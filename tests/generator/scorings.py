@@ -16,8 +16,8 @@ TESTS = [
     ("NOT a < ", 900, 15),
     ("c + b IN (700, 1000) OR x / 0.5 > ", 1700, 25),
     ("c BETWEEN 400 AND ", 500, 12),
-    ("a > 990 OR 1000 / (b + 1) > ", 6, 1),
-    ("a / 100 = ", 7, 1),
+    ("a > 990 OR 1000 // (b + 1) > ", 6, 1),
+    ("a // 100 = ", 7, 1),
     ("x > 0.5 * ", 1800, 35),
 ]
 # `p`, `q` and `r` are integers and `f` and `g` floats, of one row that is derived from the state.
@@ -26,14 +26,14 @@ SCORES = [
     "60 * array_length(rules_hit(rules))",
     "CASE WHEN a > 6 * p THEN q ELSE 0 END + CASE WHEN b < p THEN 150 WHEN c > 900 THEN r + 90 ELSE -5 END",
     "CAST(a > 6 * p AS INT) * q + CAST(b <= q OR c = p AS INT) * 170",
-    "(a * p + c * q - coalesce(b, 0) * r) / 640",
+    "(a * p + c * q - coalesce(b, 0) * r) // 640",
     "f * x / 4 + g * (a - 500) / 3",
     "450 / (1 + exp(3 - f * x / 300 - g * (c / 500e0)))",
     "1000 / (1 + exp((500 - rule_score(rules)) / 250e0))",
     "CASE WHEN a > 5 * p THEN CASE WHEN c < q THEN 400 ELSE 200 + r END WHEN b BETWEEN p AND 2 * p THEN 150 END",
     "420 - sqrt(power(a - 5 * p, 2) + (x - 600 * f) * (x - 600 * f))",
     "400 - least(abs(a - p) + abs(c - q), abs(a - 6 * p) + abs(c - 700 - r))",
-    "a * q / (c + 3 * p) + greatest(r, 0)",
+    "a * q // (c + 3 * p) + greatest(r, 0)",
     # No quotient is a tie, which Baton and the oracle's DuckDB round differently: 0.95 to 1.0 and to 0.9.
     "45 * ln(1 + f * x) + round(g * a / 31.7, 1) - floor(c / (20 * f))",
     "f * a * x / nullif(2000 + r * c, 0) / 1.5",
@@ -42,18 +42,18 @@ SCORES = [
 HAZARDOUS_SCORES = [
     "f * odd / 4 + g * (a - 500) / 3",
     "rule_score(rules) + odd / 16",
-    "a / 3 + g * odd - f * odd",
-    "a / 3 + 1 / (g * (c - 500))",
-    "a / 3 + exp(f * odd - 990) + ln(odd * f)",
-    "a / 3 + 100 / (id - 40 * p)",
-    "a / 3 + CASE WHEN c > q THEN 10 / (id - 40 * p) ELSE 0 END",
-    "a / 3 + huge * (p - 100) / 9000000000000000000",
-    "a / 3 + sqrt(x + 30 * g - 10)",
-    "a / 3 + CAST(CASE WHEN id = 77 THEN 17e6 * p ELSE 0 END AS INT) % 2",
+    "a // 3 + g * odd - f * odd",
+    "a // 3 + 1 / (g * (c - 500))",
+    "a // 3 + exp(f * odd - 990) + ln(odd * f)",
+    "a // 3 + 100 // (id - 40 * p)",
+    "a // 3 + CASE WHEN c > q THEN 10 // (id - 40 * p) ELSE 0 END",
+    "a // 3 + huge * (p - 100) // 9000000000000000000",
+    "a // 3 + sqrt(x + 30 * g - 10)",
+    "a // 3 + CAST(CASE WHEN id = 77 THEN 17e6 * p ELSE 0 END AS INT) % 2",
     "least(greatest(odd * f, 0), 380) * signum(g)",
 ]
-CALM_SCORE = "a / 4 + c / 8 + r * b / 300"
-BONUSES = ["", "", " + c / 20", " - b / 30", " + x / 16", " + nullif(a, 500) % 9 + 1", " + $iteration"]
+CALM_SCORE = "a // 4 + c // 8 + r * b // 300"
+BONUSES = ["", "", " + c // 20", " - b // 30", " + x / 16", " + nullif(a, 500) % 9 + 1", " + $iteration"]
 BARS = [
     "t.cutoff",
     "t.cutoff",
@@ -98,7 +98,7 @@ READERS = [
     "SELECT sum(CASE WHEN is_flagged THEN x ELSE 0e0 END) AS s, count(a) FILTER (WHERE is_flagged) AS n FROM judged",
     "SELECT c % 40 AS slot, count(*) AS n FROM judged WHERE NOT is_flagged OR $last GROUP BY 1",
     "SELECT sum(a) AS n FROM judged j WHERE NOT EXISTS (SELECT 1 FROM fine u WHERE u.k = j.k AND score > cutoff)",
-    "SELECT max(n) AS most FROM (SELECT count(*) FILTER (WHERE is_flagged) AS n FROM judged GROUP BY id / 2) pairs",
+    "SELECT max(n) AS most FROM (SELECT count(*) FILTER (WHERE is_flagged) AS n FROM judged GROUP BY id // 2) pairs",
     "SELECT id, score FROM judged ORDER BY score DESC NULLS LAST, id LIMIT 20",
     "SELECT id, score FROM judged WHERE NOT is_flagged AND b > 500 ORDER BY score DESC NULLS FIRST, id LIMIT 150",
     "SELECT id FROM judged QUALIFY row_number() OVER (PARTITION BY tag, is_flagged ORDER BY score NULLS LAST, id) <= 3",
@@ -118,7 +118,7 @@ def random_scoring(seed, *, rows=40000, hazards=False, reader=None):
     )
     # Mostly a slow drift either way, and now and then a jump, or a rule or a key that comes and goes.
     jump, joins_at, scale = draw.choice([7, 11, 99]), draw.choice([9, 15, 99]), draw.choice(["1", "1", "1.25e0"])
-    sway = f"((rule_id * 7 + $iteration / {draw.choice([1, 4, 30])}) % 3 - 1)"
+    sway = f"((rule_id * 7 + $iteration // {draw.choice([1, 4, 30])}) % 3 - 1)"
     odd_cutoff = draw.choice(["NULL", "'NaN'::DOUBLE", "'-inf'::DOUBLE"]) if hazards else "NULL"
     score = draw.choice(HAZARDOUS_SCORES if hazards and draw.random() < 0.5 else SCORES) + draw.choice(BONUSES)
     flag = draw.choice(FLAGS).format(draw.choice(BARS))
@@ -155,7 +155,7 @@ state:
       FROM (VALUES {rules}) v(rule_id, test, bound, step, base)
     next: >
       SELECT rule_id, test, bound, step, test || CAST(bound AS VARCHAR) AS predicate, weight FROM (
-        SELECT rule_id, test, bound + step * {sway} * CASE WHEN $iteration = {jump} THEN 30 ELSE 1 END / 3 AS bound,
+        SELECT rule_id, test, bound + step * {sway} * CASE WHEN $iteration = {jump} THEN 30 ELSE 1 END // 3 AS bound,
                step, weight + {draw.randint(0, 6)} * {sway} AS weight
         FROM rules WHERE rule_id < 50 OR $iteration < {joins_at + 4}
         UNION ALL SELECT 50, 'id % 11 < ', 2, 0, {draw.choice([20, 200])} WHERE $iteration = {joins_at}

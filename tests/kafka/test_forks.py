@@ -18,7 +18,7 @@ def test_a_fork_that_refreshes_a_sound_topic_passes_over_no_late_record(cluster,
 
 def test_a_failed_iteration_is_not_previewed_with_records_that_came_later(cluster, topic):
     topic.send((0, 0), (0, 100))
-    failing = topic.workflow(3).read_text().replace("SELECT id, total FROM", "SELECT id, 1 / (id - 2) AS total FROM")
+    failing = topic.workflow(3).read_text().replace("SELECT id, total FROM", "SELECT id, 1 // (id - 2) AS total FROM")
     assert (
         cluster.wait_for_phase(run := cluster.submit(topic.write(failing), topic.folder), "failed")["saved_version"]
         == 1

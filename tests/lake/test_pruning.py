@@ -38,7 +38,7 @@ PRUNING = [
     "region IS NULL",
     "region = 'north'",
     "region NOT IN ('north', 'south')",
-    "'all' = 'north' OR region = 'south' AND 10 / (id + 1) >= 0",
+    "'all' = 'north' OR region = 'south' AND 10 // (id + 1) >= 0",
     "1 = 2",
 ]
 # Statistics mislead about these.
@@ -173,8 +173,8 @@ def test_a_condition_prunes_only_through_operators_that_keep_rows_apart(lake, tm
     [
         "SELECT id FROM t WHERE CAST(id AS TINYINT) < 5",
         "SELECT id FROM t WHERE id * 1000000000000000 < 5",
-        "SELECT id FROM t WHERE NOT (sparse = 1 OR 1 / (id - 20000) = 5)",
-        "SELECT * FROM (SELECT id, count(*) OVER (PARTITION BY id, 1 / (id - 20000)) AS n FROM t) WHERE id = 7000",
+        "SELECT id FROM t WHERE NOT (sparse = 1 OR 1 // (id - 20000) = 5)",
+        "SELECT * FROM (SELECT id, count(*) OVER (PARTITION BY id, 1 // (id - 20000)) AS n FROM t) WHERE id = 7000",
     ],
 )
 def test_pruning_hides_no_error(query, folder_lake, tmp_path):

@@ -15,7 +15,7 @@ _TOKEN = re.compile(
       '(?:[^']|'')*' | "[^"]*"            # text and quoted names
     | --[^\n]* | /\*.*?\*/                # comments
     | \d+(?:\.\d*)?(?:[eE][-+]?\d+)?\b    # numbers
-    | \$?\w+ | [<>=!|:~]+ | \S            # words and signs
+    | \$?\w+ | [<>=!|:~]+ | // | \S           # words and signs
     """,
     re.VERBOSE | re.DOTALL,
 )

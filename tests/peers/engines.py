@@ -57,7 +57,7 @@ class PostgresPeer(Peer):
     FUNCTIONS = "SELECT proname FROM pg_proc"
 
     def __init__(self, session):
-        self.execute = session.execute
+        self.execute = lambda sql: session.execute(sql.replace("//", "/"))
         session.execute("SET TIME ZONE 'UTC'")
         # It sorts by code point, and knows the case of every letter.
         collated = {"text": 'text COLLATE "C.utf8"'}
@@ -74,7 +74,7 @@ class DuckPeer(Peer):
     def __init__(self):
         session = duckdb.connect(config={"threads": 1})
         self.execute = session.execute
-        session.execute("SET TimeZone = 'UTC'; SET integer_division = true")
+        session.execute("SET TimeZone = 'UTC'")
         session.from_arrow(TABLE).create("t")
 
 

@@ -97,6 +97,12 @@ pub struct Source {
 }
 
 impl Source {
+    /// That of a file that the workflow names. Its own has no name.
+    pub fn path_of(&self, name: &str) -> String {
+        let beside = || std::path::Path::new(&self.file).with_file_name(name).display().to_string();
+        if name.is_empty() { self.file.clone() } else { beside() }
+    }
+
     pub fn submission(&self, id: Option<String>, workers: Option<usize>) -> Submit {
         Submit {
             id: id.unwrap_or_else(|| new_id("run")),

@@ -53,7 +53,7 @@ enum Command {
     /// Write the claims tables from a seed
     Gen(generate::Args),
     /// Validate a workflow, and point at each error
-    Check(args::WorkflowArgs),
+    Check(check::Args),
     /// Show a workflow's stages and where rows cross the network; for a run, with rows, bytes and time
     Explain(explain::Args),
     /// Submit a workflow, follow it, and write its results

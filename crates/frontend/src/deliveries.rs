@@ -39,7 +39,7 @@ pub(crate) async fn destinations(
         if !parts.connections.contains(connection) && report(parts, connection).await.map_err(unavailable)?.is_none() {
             let cause = format!("no worker has a connection called `{connection}`");
             let hint = format!("an operator sets {} to the database's URL, for the workers", variable(connection));
-            diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint });
+            diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint, mend: None });
         }
     }
     let destinations = named.into_iter().map(|(destination, ..)| destination).collect();

@@ -333,6 +333,31 @@ pub struct Diagnostic {
     pub cause: String,
     /// What to do about it.
     pub hint: String,
+    /// What `check --fix` does about it.
+    #[serde(default)]
+    pub mend: Option<Mend>,
+}
+
+/// A change to a workflow's text that ends an error, and keeps the answer of the release before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mend {
+    /// All are made, or none. They do not overlap.
+    pub edits: Vec<Edit>,
+    /// What the user is told once they have been made.
+    pub note: String,
+}
+
+/// Replaces a piece of a workflow's text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// Its line in the file, from 1.
+    pub line: usize,
+    /// Its column in that line, from 1.
+    pub column: usize,
+    /// What is there. It is empty for an insertion.
+    pub old: String,
+    /// What comes in its place.
+    pub new: String,
 }
 
 /// Why a request was not carried out.

@@ -9,7 +9,7 @@ state:
     next: SELECT $iteration FROM clock
 steps:
   shares: >
-    SELECT region, sum(amount / (11 - $iteration)) AS share, min(tick) AS seen_least, max(tick) AS seen_most
+    SELECT region, sum(amount // (11 - $iteration)) AS share, min(tick) AS seen_least, max(tick) AS seen_most
     FROM today CROSS JOIN clock GROUP BY region
 sinks:
   shares: {from: shares, order_by: [region]}

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
 pub use crate::{
+    compile::unseen_rules,
     file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS},
     params::with_settings,
     predicate::Predicates,

@@ -17,8 +17,8 @@ use crate::{
     algebra::{Column, expr::cast},
     lower,
     query::{
-        Binder, Declarations, EXPANDED_BYTES, FunctionText, folded, parse_condition, path_of, quoted, separate_path,
-        with_fields, with_stack_for,
+        Binder, Declarations, EXPANDED_BYTES, FunctionText, Slash, folded, parse_condition, path_of, quoted,
+        separate_path, with_fields, with_stack_for,
     },
     sql_error::SqlError,
     types::{storable, type_name},
@@ -42,6 +42,15 @@ impl Predicates {
     /// What [`Self::new`] was given.
     pub fn parts(&self) -> (Params, Vec<FunctionText>) {
         (self.0.params.clone(), self.0.functions().cloned().collect())
+    }
+
+    /// Those of a predicate that has no other fault.
+    pub(crate) fn slashes_of_integers(&self, text: &str, scope: &[ScopeColumn]) -> Vec<Slash> {
+        self.read(text, scope).map(|(_, slashes)| slashes).unwrap_or_default()
+    }
+
+    fn read(&self, text: &str, scope: &[ScopeColumn]) -> Result<(Expr, Vec<Slash>), SqlError> {
+        with_stack_for(self.bytes_of(text), || predicate(text, scope, &self.0))
     }
 
     /// How long a predicate counts as, for the stack that it needs.
@@ -81,7 +90,7 @@ impl PredicateParser for Predicates {
                 Token::LParen if !follows_name => ambiguities += 1,
                 Token::Number(..) | Token::SingleQuotedString(_) | Token::RParen | Token::Comma | Token::Period => {}
                 Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => {}
-                Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::Mod => {}
+                Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::DuckIntDiv | Token::Mod => {}
                 _ => return false,
             }
             follows_name = is_name;
@@ -90,7 +99,12 @@ impl PredicateParser for Predicates {
     }
 
     fn parse(&self, text: &str, scope: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
-        with_stack_for(self.bytes_of(text), || predicate(text, scope, &self.0)).map_err(|sql_error| {
+        let refuse_slash = |(condition, slashes): (Expr, Vec<Slash>)| {
+            let Some(slash) = slashes.first() else { return Ok(condition) };
+            let function = self.0.functions().find(|it| Some(&it.name) == slash.function.as_ref());
+            Err(slash.error(function.map_or(text, |it| &it.sql)))
+        };
+        self.read(text, scope).and_then(refuse_slash).map_err(|sql_error| {
             let shown: String = text.chars().take(200).collect();
             EvalError::Invalid(format!("bad predicate `{shown}`: {} ({})", sql_error.cause, sql_error.hint))
         })
@@ -104,7 +118,7 @@ fn is_simple_function(name: &str) -> bool {
     names.split(' ').any(|known| known.eq_ignore_ascii_case(name))
 }
 
-fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Result<Expr, SqlError> {
+fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Result<(Expr, Vec<Slash>), SqlError> {
     let (mut syntax, survey) = parse_condition(text, declared).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
     if survey.has_query || !survey.rule_sets.is_empty() || !survey.variables.is_empty() || !survey.models.is_empty() {
         let cause = "a predicate cannot hold a subquery, a rule set, a model, `$iteration` or `$last`";
@@ -123,10 +137,11 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let field = |column: &Column| Field::new(&*column.name, scope[column.id].data_type.clone(), true);
     let fields: Vec<_> = columns.iter().map(field).collect();
     let schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
-    let condition = lower::expression(&Binder::default().expression(syntax, &schema)?, schema, columns)?;
+    let (condition, slashes) = Binder::default().expression(syntax, &schema)?;
+    let condition = lower::expression(&condition, schema, columns)?;
     condition.check_size()?;
     match &condition.data_type {
-        DataType::Boolean | DataType::Null => Ok(cast(condition, &DataType::Boolean)),
+        DataType::Boolean | DataType::Null => Ok((cast(condition, &DataType::Boolean), slashes)),
         other => {
             Err(SqlError::new(format!("it is a {}, not a condition", type_name(other)), "compare it with something"))
         }

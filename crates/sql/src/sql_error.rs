@@ -135,7 +135,7 @@ impl From<&DataFusionError> for SqlError {
                     .near("interval")
             }
             DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
-                Self::new("there is no operator `//` or DIV", "write `/`, which truncates when both sides are integers")
+                Self::new("there is no operator DIV", "write `//`")
             }
             DataFusionError::NotImplemented(what) => {
                 Self { cause: format!("this is not supported: {}", shorten(what)), ..Self::unsupported("") }

@@ -90,7 +90,7 @@ fn no_prefix_of_a_workflow_panics() {
 #[test]
 fn a_comma_join_is_ordered_so_that_each_join_has_a_key() {
     // A key that may be an error keeps the written order. The optimizer's rule `free-comma-joins` takes over from there.
-    for (key, wanted) in [("c.amount / 2", [1, 1]), ("c.amount + 1", [0, 2])] {
+    for (key, wanted) in [("c.amount // 2", [1, 1]), ("c.amount + 1", [0, 2])] {
         let joins = joins(&format!("SELECT a.id FROM claims a, claims b, claims c WHERE a.id = c.id AND b.id = {key}"));
         assert_eq!(joins.iter().map(|join| join.keys.len()).collect::<Vec<_>>(), wanted);
     }
@@ -115,7 +115,7 @@ fn one_query_always_gives_one_graph() {
     for sql in [
         "SELECT 1 AS one FROM claims a, claims b ORDER BY a.id + a.amount * b.amount - b.id LIMIT 3",
         "SELECT (SELECT 1 FROM claims b WHERE b.id > a.id ORDER BY b.amount - b.id LIMIT 1) AS one FROM claims a",
-        "SELECT region FROM claims GROUP BY region ORDER BY sum(amount) / count(*) + max(id) LIMIT 3",
+        "SELECT region FROM claims GROUP BY region ORDER BY sum(amount) // count(*) + max(id) LIMIT 3",
         "SELECT unnest([1, 2]) AS item, sum(amount) AS total, max(id) AS id, min(region) AS region FROM claims GROUP BY 1",
     ] {
         let relations = || Vec::from_iter(step(sql).unwrap().nodes.iter().map(|node| node.relation.clone()));

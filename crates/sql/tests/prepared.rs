@@ -37,8 +37,8 @@ fn check(pattern: &str, data_type: &DataType, numbers: &str) -> usize {
 
 #[test]
 fn a_prepared_predicate_is_what_its_text_says() {
-    let patterns = "x > #; x > -#; x = -(#); # <= x; x + # > 9; x * # - n > #; x / # > 1; x % # = 1; # - x > n; \
-        x > # / 3 * 3; x > # * 1; x BETWEEN # AND 90; # BETWEEN x AND n; x IN (1, #); n IN (1, 2) AND x > #; \
+    let patterns = "x > #; x > -#; x = -(#); # <= x; x + # > 9; x * # - n > #; x // # > 1; x % # = 1; # - x > n; \
+        x > # // 3 * 3; x > # * 1; x BETWEEN # AND 90; # BETWEEN x AND n; x IN (1, #); n IN (1, 2) AND x > #; \
         NOT (x > # OR t = 'a 5'); x > '#'; t = 'é #' AND x > #; t LIKE '%#%'; \"x #\" > 1; x > 1 -- #; x > 1e-#; \
         round(x, #) > 1; abs(x) > #; coalesce(x, #) > 2; CAST(x AS DOUBLE) > #; x > CAST(# AS BIGINT); \
         CAST(x AS DECIMAL(20, #)) > 1; CASE WHEN x > # THEN # ELSE n END > 2; (x > #) IS NOT TRUE; t || # = 'a6'; \

@@ -182,7 +182,7 @@ fn uncaptured(InputPath { name, line, column, .. }: &InputPath, refusal: Refusal
     match refusal {
         Refusal::Invalid(cause) | Refusal::NotFound(cause) => {
             let hint = "such a table is read whole, when the workflow is submitted".into();
-            Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause: say(cause), hint }])
+            Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause: say(cause), hint, mend: None }])
         }
         Refusal::Unavailable(cause) => Refusal::Unavailable(say(cause)),
         refusal => refusal,
@@ -199,7 +199,7 @@ pub(crate) fn diagnostic(
         false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),
     };
     let hint = format!("give {wanted}, relative to the data root {data}");
-    Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint }
+    Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint, mend: None }
 }
 
 /// For the lists of the inputs' files.
@@ -221,6 +221,6 @@ impl Room {
         let cause =
             format!("input `{name}`: the lists of the inputs' files take over {} MiB in all", self.most_bytes >> 20);
         let hint = "name each folder only once, merge small files, or give the workers more memory".into();
-        Err(Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause, hint }]))
+        Err(Refusal::Diagnostics(vec![Diagnostic { line: *line, column: *column, cause, hint, mend: None }]))
     }
 }

@@ -56,7 +56,7 @@ fn refusal(input: &InputPath, unlike: &UnlikeText, used: TextUse, origin: &str) 
     let hint = format!(
         "{instead}; or if its text is meant, write `{column} || ''`, or give the input `columns: {{{column}: VARCHAR}}`"
     );
-    Diagnostic { line: input.line, column: input.column, cause, hint }
+    Diagnostic { line: input.line, column: input.column, cause, hint, mend: None }
 }
 
 fn constant_texts(graph: &Graph) -> impl Iterator<Item = &str> {

@@ -11,8 +11,8 @@ from .values import ERROR, fitted, settled_by
 
 
 def parse(sql):
-    """PostgreSQL sorts NULLs and divides integers as the workflows do."""
-    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql), read="postgres")
+    """PostgreSQL sorts NULLs as the workflows do, and its `/` is their `//`."""
+    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql).replace("//", "/"), read="postgres")
 
 
 def operands(node, connective=exp.And):

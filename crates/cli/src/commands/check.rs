@@ -10,14 +10,34 @@ use baton_protocol::{delivery::variable, view::Refusal};
 use baton_types::{ConnectedTable, Service};
 use serde_json::json;
 
+use super::fix;
 use crate::{
     args::{Source, WorkflowArgs},
     show::{self, Format},
 };
 
-pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
-    let source = args.load(format)?;
-    let graph = compile(&source, format)?;
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    workflow: WorkflowArgs,
+    /// Rewrite the workflow and its .sql files where that ends an error and keeps the answer
+    #[arg(long)]
+    fix: bool,
+}
+
+pub fn check(args: Args, format: Format) -> Result<()> {
+    // One error can hide another, and only so many are reported at once.
+    let (source, graph) = loop {
+        let source = args.workflow.load(format)?;
+        match try_compile(&source) {
+            Ok(graph) => break (source, graph),
+            Err(Refusal::Diagnostics(all)) if args.fix && fix::mend(&source, &all, format)? => {}
+            Err(refusal) => return Err(shown(refusal, &source, format)),
+        }
+    };
+    if args.fix {
+        fix::list_unseen_rules(&source, &graph, format);
+    }
     let length = match graph.iterations {
         baton_protocol::ENDLESS => "endless".into(),
         most => format!("at most {}", show::count(most, "iteration")),
@@ -33,15 +53,23 @@ pub fn check(args: WorkflowArgs, format: Format) -> Result<()> {
 }
 
 pub(super) fn compile(source: &Source, format: Format) -> Result<Arc<Graph>> {
+    try_compile(source).map_err(|refusal| shown(refusal, source, format))
+}
+
+fn try_compile(source: &Source) -> Result<Arc<Graph>, Refusal> {
     let look_at = |spec: &InputSpec| match &spec.service {
         Some(Service::Postgres(table)) => without_rows(spec, table)
             .map_err(|cause| InputError::Denied { path: spec.path.clone(), cause: format!("{cause:#}") }),
         _ => baton_connectors::look_at(&source.data, spec),
     };
-    baton_node::check(&source.workflow.text, &source.data, &source.params, look_at).map_err(|refusal| match refusal {
+    baton_node::check(&source.workflow.text, &source.data, &source.params, look_at)
+}
+
+fn shown(refusal: Refusal, source: &Source, format: Format) -> anyhow::Error {
+    match refusal {
         Refusal::Diagnostics(diagnostics) => show::diagnostics(source, &diagnostics, format),
         other => other.into(),
-    })
+    }
 }
 
 /// The columns of a table in PostgreSQL, by this machine's own connection.

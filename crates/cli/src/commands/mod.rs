@@ -10,6 +10,7 @@ pub mod describe;
 pub mod diff;
 pub mod digest;
 pub mod explain;
+mod fix;
 pub mod fork;
 pub mod generate;
 pub mod preview;

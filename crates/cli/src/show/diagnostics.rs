@@ -10,11 +10,10 @@ use crate::args::Source;
 pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) -> anyhow::Error {
     for diagnostic in diagnostics {
         let (name, text, diagnostic) = source.workflow.locate(diagnostic);
-        let beside = || std::path::Path::new(&source.file).with_file_name(name).display().to_string();
-        let file = if name.is_empty() { source.file.clone() } else { beside() };
+        let file = source.path_of(name);
         note(render(&file, text, &diagnostic));
         if format == Format::Json {
-            let Diagnostic { line, column, cause, hint } = diagnostic;
+            let Diagnostic { line, column, cause, hint, .. } = diagnostic;
             print_json(json!({ "file": file, "line": line, "column": column, "cause": cause, "hint": hint }));
         }
     }
@@ -22,7 +21,7 @@ pub fn diagnostics(source: &Source, diagnostics: &[Diagnostic], format: Format) 
 }
 
 fn render(file: &str, text: &str, diagnostic: &Diagnostic) -> Lines {
-    let Diagnostic { line, column, cause, hint } = diagnostic;
+    let Diagnostic { line, column, cause, hint, .. } = diagnostic;
     let margin = " ".repeat(line.to_string().len());
     let mut shown = Lines::from(format!("{file}:{line}:{column}: {cause}"));
     if let Some(source) = line.checked_sub(1).and_then(|index| text.lines().nth(index)) {
@@ -38,7 +37,8 @@ fn render(file: &str, text: &str, diagnostic: &Diagnostic) -> Lines {
 
 #[test]
 fn points_at_the_column() {
-    let diagnostic = Diagnostic { line: 2, column: 13, cause: "no column `y`".into(), hint: "try `x`".into() };
+    let diagnostic =
+        Diagnostic { line: 2, column: 13, cause: "no column `y`".into(), hint: "try `x`".into(), mend: None };
     assert_eq!(
         render("w.yaml", "steps:\n  é: SELECT y\n", &diagnostic).escaped(),
         "w.yaml:2:13: no column `y`\n 2 |   é: SELECT y\n   |             ^\n   hint: try `x`\n\n"

@@ -72,7 +72,7 @@ fn a_join_whose_key_may_be_an_error_keeps_its_place() {
         text.find("on policy_id").unwrap() < text.rfind("on claim_id").unwrap()
     };
     assert!(plan("c.day"));
-    assert!(!plan("c.day / c.line_items"));
+    assert!(!plan("c.day // c.line_items"));
 }
 
 #[test]
@@ -90,14 +90,14 @@ fn many_tables_get_the_same_plan_each_time_and_no_cross_join() {
 fn a_fixed_filter_passes_another_step_even_if_that_can_fail() {
     let filtered = "out: SELECT * FROM judged WHERE day = 7";
     let compared = "judged: SELECT day, amount_cents > cutoff AS x FROM claims CROSS JOIN bar";
-    let divided = "judged: SELECT day, amount_cents / cutoff AS x FROM claims CROSS JOIN bar";
+    let divided = "judged: SELECT day, amount_cents // cutoff AS x FROM claims CROSS JOIN bar";
     assert!(runs_once(&with_steps(&[compared, filtered]), "day = 7"));
     assert!(runs_once(&with_steps(&[divided, filtered]), "day = 7"));
 }
 
 #[test]
 fn a_filter_that_can_fail_goes_below_a_join_but_not_ahead_of_its_guard() {
-    let part = "amount_cents / line_items";
+    let part = "amount_cents // line_items";
     let plan = |condition: &str| {
         with_steps(&[&format!("out: SELECT day FROM claims JOIN bar USING (region) WHERE {condition}")])
     };
@@ -107,13 +107,16 @@ fn a_filter_that_can_fail_goes_below_a_join_but_not_ahead_of_its_guard() {
 
 #[test]
 fn a_part_that_can_fail_is_prepared_only_if_every_row_meets_it() {
-    let part = "amount_cents / line_items";
+    let part = "amount_cents // line_items";
     let plan = |select: &str| with_steps(&[&format!("out: SELECT {select}")]);
     assert!(runs_once(&plan(&format!("$iteration + {part} AS x FROM claims")), part));
     assert!(runs_once(&plan(&format!("cutoff + {part} AS x FROM claims CROSS JOIN bar")), part));
     assert!(!runs_once(&plan(&format!("CASE WHEN $last THEN {part} END AS x FROM claims")), part));
     assert!(!runs_once(&plan(&format!("cutoff + {part} AS x FROM claims JOIN bar USING (region)")), part));
-    assert!(runs_once(&plan("cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"), "amount_cents / 7"));
+    assert!(runs_once(
+        &plan("cutoff + amount_cents // 7 AS x FROM claims JOIN bar USING (region)"),
+        "amount_cents // 7"
+    ));
 }
 
 #[test]
@@ -290,8 +293,8 @@ fn a_threshold_is_tested_before_a_look_up_unless_it_can_fail() {
         .to_string();
         text.find("on amount_cents >").unwrap() < text.find("mark rows that match").unwrap()
     };
-    assert!(comes_first("amount_cents > (SELECT cutoff FROM bar) / 2"));
-    assert!(!comes_first("amount_cents > 1000 / (SELECT cutoff FROM bar)"));
+    assert!(comes_first("amount_cents > (SELECT cutoff FROM bar) // 2"));
+    assert!(!comes_first("amount_cents > 1000 // (SELECT cutoff FROM bar)"));
 }
 
 #[test]

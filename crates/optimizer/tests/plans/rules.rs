@@ -75,7 +75,7 @@ const OPTIONAL: &[(&str, &str)] = &[
         "out: SELECT policy_id FROM policies p WHERE holder_age = 20 \
          AND premium_cents < (SELECT sum(amount_cents) FROM claims c WHERE c.policy_id = p.policy_id)",
     ),
-    ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents / 7 AS x FROM claims JOIN bar USING (region)"),
+    ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents // 7 AS x FROM claims JOIN bar USING (region)"),
     (
         "narrow-features",
         "features: SELECT line_items / 3.0 - 1 AS items FROM claims\nout: SELECT sum(items * $iteration) AS x FROM features",
@@ -111,13 +111,13 @@ const OPTIONAL: &[(&str, &str)] = &[
         "means: SELECT provider_id, avg(day + $iteration) AS mean, count(*) AS n FROM claims GROUP BY 1\n\
          out: SELECT sum(n) AS x FROM claims JOIN means USING (provider_id) WHERE day > mean",
     ),
-    ("stream-sorted-groups", "out: SELECT count(*) AS x FROM claims GROUP BY policy_id, day / $iteration"),
+    ("stream-sorted-groups", "out: SELECT count(*) AS x FROM claims GROUP BY policy_id, day // $iteration"),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
 const REQUIRED: &[(&str, &str)] = &[
     ("prune-rule-columns", "out: SELECT sum(rule_score(rules)) AS x FROM claims"),
-    ("track-errors", "out: SELECT 100 / (cutoff - $iteration) AS x FROM bar WHERE cutoff > 5"),
+    ("track-errors", "out: SELECT 100 // (cutoff - $iteration) AS x FROM bar WHERE cutoff > 5"),
     ("compute-varying-keys", "out: SELECT claim_id FROM claims JOIN bar ON day + $iteration = cutoff"),
     ("split-distinct-aggregates", "out: SELECT count(DISTINCT policy_id + $iteration) AS x FROM claims"),
 ];

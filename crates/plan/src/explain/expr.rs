@@ -16,6 +16,9 @@ pub(super) fn sql(graph: &Graph, expr: &Expr, columns: &Schema) -> String {
         ExprKind::Literal(value) => constant(value),
         ExprKind::Iteration => "$iteration".into(),
         ExprKind::Last => "$last".into(),
+        ExprKind::Binary(datafusion_expr::Operator::Divide, left, right) if expr.data_type.is_integer() => {
+            format!("{} // {}", operand(left), operand(right))
+        }
         ExprKind::Binary(operator, left, right) => format!("{} {operator} {}", operand(left), operand(right)),
         ExprKind::Not(value) => match not_null(expr) {
             Some(value) => format!("{} IS NOT NULL", operand(value)),

@@ -4,6 +4,7 @@
 
 mod access;
 mod assemble;
+mod slashes;
 mod tables;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
@@ -15,6 +16,7 @@ use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
 
 use self::access::Role;
+pub use self::slashes::unseen_rules;
 use crate::{
     InputFacts, Location,
     algebra::{Emitter, Rel, expr::stored},
@@ -33,6 +35,7 @@ pub fn compile(
 ) -> Result<Graph, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
     let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
+    graph.iter().for_each(|graph| compiler.refuse_slashes_in_rules(graph));
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
     diagnostics.dedup();
@@ -286,7 +289,9 @@ impl<'a> Compiler<'a> {
             return None;
         }
         self.begin(sql, origin.into());
-        let lowered = binder.query(query).and_then(|(plan, names)| {
+        let lowered = binder.query(query).and_then(|(plan, names, slashes)| {
+            // The table has its types all the same, so those that read it are checked too.
+            slashes.iter().for_each(|slash| self.refuse_slash(slash, sql, origin));
             let (rel, values) =
                 lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
             Ok(Lowered { rel, values, names })

@@ -3,9 +3,10 @@
 use std::{fmt::Write, ops::Range};
 
 use baton_protocol::view::Diagnostic;
+use datafusion_sql::sqlparser::tokenizer::Location;
 
 use super::{
-    MAX_FILE_BYTES, Sections, Text,
+    MAX_FILE_BYTES, Sections, Text, location_of, offset_of,
     yaml::{Shape, Yaml},
 };
 
@@ -87,17 +88,23 @@ impl Assembled {
 
     /// The name and the text of the file that a diagnostic is about, and that diagnostic with its place there.
     pub fn locate(&self, diagnostic: &Diagnostic) -> (&str, &str, Diagnostic) {
-        let lines = self.text.split_inclusive('\n').take(diagnostic.line.saturating_sub(1));
-        let start = lines.map(str::len).sum::<usize>();
-        let before = self.text[start..].chars().take(diagnostic.column.saturating_sub(1));
-        let offset = start + before.map(char::len_utf8).sum::<usize>();
+        let (name, text, offset) = self.find(diagnostic.line, diagnostic.column);
+        if self.pieces.is_empty() {
+            return (name, text, diagnostic.clone());
+        }
+        let Location { line, column } = location_of(text, offset);
+        (name, text, Diagnostic { line: line as usize, column: column as usize, ..diagnostic.clone() })
+    }
+
+    /// The name and the text of the file that a place in [`Self::text`] comes from, and its offset there.
+    pub fn find(&self, line: usize, column: usize) -> (&str, &str, usize) {
+        let whole = self.text.trim_start_matches('\u{feff}');
+        let offset = offset_of(whole, Location::new(line as u64, column as u64));
         let Some(&(begins, file, within)) = self.pieces.iter().rfind(|it| it.0 <= offset) else {
-            return ("", &self.text, diagnostic.clone());
+            return ("", whole, offset);
         };
         let (name, text) = &self.files[file];
-        let before = &text[..text.floor_char_boundary(within + offset - begins)];
-        let column = 1 + before.rsplit('\n').next().map_or(0, |line| line.chars().count());
-        (name, text, Diagnostic { line: 1 + before.matches('\n').count(), column, ..diagnostic.clone() })
+        (name, text, text.floor_char_boundary(within + offset - begins))
     }
 
     fn push(&mut self, file: usize, within: usize, text: &str) {

@@ -15,4 +15,4 @@ mod yaml;
 pub use assembled::Assembled;
 pub use queries::ONLY_STARTS;
 pub use sections::{Definition, Kind, MAX_FILE_BYTES, Sections, SinkSection};
-pub use text::Text;
+pub use text::{Text, location_of, offset_of};

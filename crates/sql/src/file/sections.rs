@@ -110,7 +110,7 @@ impl Sections {
         if source.len() > MAX_FILE_BYTES {
             let (cause, hint) =
                 ("the file is larger than 4 MiB".into(), "put large tables of values in an input".into());
-            return Err(Diagnostic { line: 1, column: 1, cause, hint });
+            return Err(Diagnostic { line: 1, column: 1, cause, hint, mend: None });
         }
         let root = yaml::parse(source.trim_start_matches('\u{feff}'))?;
         if !matches!(root.shape, Shape::Mapping(_)) {

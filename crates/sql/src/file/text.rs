@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use baton_protocol::view::Diagnostic;
+use datafusion_sql::sqlparser::tokenizer::Location;
 
 use crate::sql_error::{Place, SqlError};
 
@@ -18,13 +19,13 @@ pub struct Text {
 
 impl Text {
     pub fn diagnostic(&self, cause: impl Into<String>, hint: impl Into<String>) -> Diagnostic {
-        Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into() }
+        Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into(), mend: None }
     }
 
     /// An error in this SQL, as a diagnostic in the file. `origin` names the query.
     pub fn locate(&self, origin: &str, sql_error: SqlError) -> Diagnostic {
         let (line, column) = self.position(self.offset(&sql_error.place));
-        Diagnostic { line, column, cause: format!("{origin}: {}", sql_error.cause), hint: sql_error.hint }
+        Diagnostic { line, column, cause: format!("{origin}: {}", sql_error.cause), hint: sql_error.hint, mend: None }
     }
 
     /// The number of characters of the value before `place`.
@@ -52,8 +53,11 @@ impl Text {
         let mut wanted = self.value.chars().enumerate().filter(|(_, character)| !character.is_whitespace()).peekable();
         let (mut here, mut found) = ((self.line, self.column), (self.line, self.column));
         let mut is_escaped = false;
-        for written in self.written.chars() {
+        for (start, mut written) in self.written.char_indices() {
             let is_space = is_escaped && "nrt".contains(written);
+            if is_escaped {
+                written = coded_character(&self.written[start..]).unwrap_or(written);
+            }
             is_escaped = !is_escaped && written == '\\' && self.written.starts_with('"');
             if let Some((at, _)) = wanted.next_if(|(_, character)| *character == written && !is_space) {
                 found = here;
@@ -61,8 +65,26 @@ impl Text {
                     break;
                 }
             }
-            here = if written == '\n' { (here.0 + 1, 1) } else { (here.0, here.1 + 1) };
+            here = if self.written[start..].starts_with('\n') { (here.0 + 1, 1) } else { (here.0, here.1 + 1) };
         }
         found
     }
+}
+
+/// That of an escape such as `u00e9`, with which `text` begins.
+fn coded_character(text: &str) -> Option<char> {
+    let digits = 2 << "xuU".find(text.get(..1)?)?;
+    char::from_u32(u32::from_str_radix(text.get(1..=digits)?, 16).ok()?)
+}
+
+/// The number of bytes of `text` before a place in it.
+pub fn offset_of(text: &str, at: Location) -> usize {
+    let start = text.split_inclusive('\n').take((at.line as usize).saturating_sub(1)).map(str::len).sum::<usize>();
+    start + text[start..].chars().take((at.column as usize).saturating_sub(1)).map(char::len_utf8).sum::<usize>()
+}
+
+/// The place in `text` that has so many bytes before it.
+pub fn location_of(text: &str, offset: usize) -> Location {
+    let column = text[..offset].rsplit('\n').next().map_or(0, |line| line.chars().count());
+    Location::new(1 + text[..offset].matches('\n').count() as u64, 1 + column as u64)
 }

@@ -57,6 +57,7 @@ pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
             column: error.marker().col() + 1,
             cause: format!("bad YAML: {}", error.info()),
             hint: "check the indentation; SQL that has `: ` or ` #` in it, or spans lines, goes below a `|`".into(),
+            mend: None,
         })?;
         let is_list = matches!(event, Event::SequenceEnd { .. });
         let bytes = span.byte_range().unwrap_or_default();
@@ -116,7 +117,7 @@ pub fn parse(source: &str) -> Result<Yaml, Diagnostic> {
         }
     }
     let (cause, hint) = ("the file is empty".into(), "start from one of the workflows in examples/".into());
-    root.ok_or(Diagnostic { line: 1, column: 1, cause, hint })
+    root.ok_or(Diagnostic { line: 1, column: 1, cause, hint, mend: None })
 }
 
 fn text(source: &str, span: Span, value: &str) -> Text {

@@ -33,6 +33,7 @@ use super::{
     predict::bind_models,
     relations::Relations,
     rewrite::rewrite,
+    slashes::{Slash, Slashes},
     steady::steady,
     texts_for_times::{keep_digits, shield_constants},
     time_units, times_of_day, typing,
@@ -48,21 +49,29 @@ pub struct Binder {
     pub rule_sets: HashMap<String, (usize, DataType)>,
     pub models: HashMap<String, Arc<baton_models::Forest>>,
     own_functions: Vec<Arc<ScalarUDF>>,
+    planners: Option<Vec<Arc<dyn ExprPlanner>>>,
     relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 impl Binder {
-    /// The plan, and the names of its columns as they were written.
-    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>), Vec<SqlError>> {
+    /// The plan, the names of its columns as they were written, and each `/` that must be refused.
+    pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>, Vec<Slash>), Vec<SqlError>> {
         self.own_functions = bind_models(&mut query.syntax, &self.models)?;
         let resolved = resolve(&mut query.syntax, &self.tables)?;
         rewrite(&mut query.syntax);
+        let slashes = self.follow_slashes(&mut query.syntax);
         for (position, call) in resolved.rule_calls.into_iter().enumerate() {
             let (state, weight) = &self.rule_sets[&call.rule_set];
             self.own_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
         self.relation_planners.push(Arc::new(Relations));
-        self.plan(query).map(|plan| (plan, resolved.names))
+        self.plan(query).map(|plan| (plan, resolved.names, slashes.of_integers()))
+    }
+
+    fn follow_slashes(&mut self, syntax: &mut impl ast::VisitMut) -> Arc<Slashes> {
+        let slashes = Arc::new(Slashes::take_from(syntax));
+        self.planners = Some([slashes.clone() as _].into_iter().chain(REGISTRY.planners.iter().cloned()).collect());
+        slashes
     }
 
     fn plan(&self, query: Query) -> Result<LogicalPlan, Vec<SqlError>> {
@@ -74,12 +83,13 @@ impl Binder {
         })
     }
 
-    pub fn expression(self, syntax: ast::Expr, schema: &DFSchemaRef) -> Result<Expr, SqlError> {
+    pub fn expression(mut self, mut syntax: ast::Expr, schema: &DFSchemaRef) -> Result<(Expr, Vec<Slash>), SqlError> {
+        let slashes = self.follow_slashes(&mut syntax);
         let expr = SqlToRel::new(&self).sql_to_expr(syntax, schema, &mut PlannerContext::new())?;
         let expr = typing::in_expression(expr, schema)?;
         let coerce = |expr: Expr| expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|it| it.data);
         let expr = time_units::in_expression(coerce(prepare(expr, schema)?.data)?.transform_up(keep_digits)?.data)?;
-        Ok(if expr.transformed { coerce(expr.data)? } else { expr.data })
+        Ok((if expr.transformed { coerce(expr.data)? } else { expr.data }, slashes.of_integers()))
     }
 }
 
@@ -157,7 +167,7 @@ impl ContextProvider for Binder {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        &REGISTRY.planners
+        self.planners.as_ref().unwrap_or(&REGISTRY.planners)
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

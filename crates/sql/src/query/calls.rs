@@ -74,7 +74,7 @@ fn shows_in_name(part: &ast::Expr) -> bool {
     use ast::Expr::*;
     match part {
         Identifier(_) | CompoundIdentifier(_) | Function(_) | BinaryOp { .. } | UnaryOp { .. } | Case { .. } => true,
-        IsNull(_) | IsNotNull(_) | InList { .. } | Between { .. } => true,
+        IsNull(_) | IsNotNull(_) | InList { .. } | Between { .. } | Prefixed { .. } => true,
         Value(value) => match &value.value {
             ast::Value::Number(..) | ast::Value::Boolean(_) | ast::Value::Null => true,
             // In a name a text stands between double quotes, and its own are not escaped.

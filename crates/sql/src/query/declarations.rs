@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Survey, bare, call, calls::disguise, folded, folded_path, functions::REGISTRY, number, parse::parse_body,
-    parts::name_as_written, path_of, separate_path, survey::MAX_DEPTH, take, with_fields,
+    parts::name_as_written, path_of, separate_path, slashes::place_in_function, survey::MAX_DEPTH, take, with_fields,
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -73,6 +73,7 @@ impl Declarations {
             let cause = "a function cannot hold a subquery or a rule set";
             return Err(vec![SqlError::new(cause, "give it that value as an argument")]);
         }
+        place_in_function(&mut body, &function.name);
         self.expand(&mut body)?;
         let models = Survey::of(&body, self)?.models;
         let check = |path: &[ast::Ident]| {

@@ -9,7 +9,7 @@ use datafusion_sql::{
     sqlparser::ast::{self, VisitMut, VisitorMut},
 };
 
-use super::{Binder, bare, parts::is_rule_call, quoted};
+use super::{Binder, bare, parts::is_rule_call, quoted, slashes::unmarked};
 
 /// An expression whose names are bound, in a form that is fit only for comparing.
 #[derive(PartialEq)]
@@ -22,7 +22,7 @@ pub enum Meaning {
 
 impl Meaning {
     pub fn of(expr: &ast::Expr) -> Self {
-        let (mut outline, mut leaves) = (expr.clone(), Leaves::default());
+        let (mut outline, mut leaves) = (unmarked(expr), Leaves::default());
         _ = VisitMut::visit(&mut outline, &mut leaves);
         let fields: Vec<_> = leaves.0.into_iter().map(|name| Field::new(name, DataType::Null, true)).collect();
         let planned = DFSchema::try_from(Schema::new(fields)).and_then(|schema| {

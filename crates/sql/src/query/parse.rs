@@ -17,6 +17,7 @@ use super::{
     precedence::StandardPrecedence,
     rewrite::rewrite,
     separate_path,
+    slashes::announce_divisors,
     survey::MAX_DEPTH,
 };
 use crate::sql_error::{Place, SqlError};
@@ -122,6 +123,7 @@ fn parse<T>(
         return Err(vec![SqlError::too_large()]);
     }
     refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
+    let tokens = announce_divisors(tokens);
     let mut parser =
         Parser::new(&StandardPrecedence).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;

@@ -7,7 +7,9 @@ use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use super::{
     bare, folded_path,
     functions::{REGISTRY, rule_function_named},
-    quoted, take,
+    quoted,
+    slashes::unmarked,
+    take,
 };
 
 /// Columns and rules count wherever they are, and other calls only outside the expression's subqueries.
@@ -80,7 +82,8 @@ pub fn name_as_written(select: &mut ast::Select, is_replaced: impl Fn(&ast::Expr
         if let ast::SelectItem::UnnamedExpr(expr) = item
             && any_part(expr, &is_replaced)
         {
-            *item = ast::SelectItem::ExprWithAlias { alias: quoted(&bare(expr).to_string()), expr: take(expr) };
+            *item =
+                ast::SelectItem::ExprWithAlias { alias: quoted(&unmarked(bare(expr)).to_string()), expr: take(expr) };
         }
     }
 }

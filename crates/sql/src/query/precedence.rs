@@ -10,6 +10,8 @@ use datafusion_sql::sqlparser::{
     tokenizer::Token,
 };
 
+use super::slashes::parse_divisor;
+
 #[derive(Debug)]
 pub struct StandardPrecedence;
 
@@ -41,6 +43,9 @@ impl Dialect for StandardPrecedence {
 
     /// `~n + 1` is `~(n + 1)`.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if let Some(divisor) = parse_divisor(parser, self.prec_value(Precedence::MulDivModOp) - 2) {
+            return Some(divisor);
+        }
         parser.consume_token(&Token::Tilde).then(|| {
             let bits = parser.parse_subexpr(self.prec_value(Precedence::PgOther))?;
             Ok(Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits.into() })

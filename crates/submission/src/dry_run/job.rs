@@ -143,7 +143,7 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
     };
     let cause = format!("a workflow can have at most {MAX_INPUTS} inputs");
     let hint = "files with the same columns can be one input: name their folder".into();
-    Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint }])
+    Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint, mend: None }])
 }
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
@@ -152,7 +152,7 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     if let Some((input, doubt)) = definition.counted_totals(&graph) {
         let InputPath { name, line, column, .. } = &workflow.inputs()[input];
         let cause = format!("input `{name}`: {}", doubt.cause());
-        return Err(vec![Diagnostic { line: *line, column: *column, cause, hint: doubt.hint() }]);
+        return Err(vec![Diagnostic { line: *line, column: *column, cause, hint: doubt.hint(), mend: None }]);
     }
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     report_progress(&codec::encode(&Progress::Compiled));

@@ -106,5 +106,5 @@ fn refusal(stop: &Stop, reached: Option<Location>) -> Refusal {
     let Location { line, column, origin } =
         reached.unwrap_or(Location { line: 1, column: 1, origin: "the file".into() });
     let cause = format!("{origin}: checking it {stop}");
-    Refusal::Diagnostics(vec![Diagnostic { line, column, cause, hint: hint.into() }])
+    Refusal::Diagnostics(vec![Diagnostic { line, column, cause, hint: hint.into(), mend: None }])
 }

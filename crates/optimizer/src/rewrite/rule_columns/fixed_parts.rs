@@ -7,9 +7,9 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, PredicateParser, ScopeColumn, columns_of};
+use baton_plan::{Expr, ExprKind, Fragment, PredicateParser, ScopeColumn, columns_of};
 
-use super::vocabulary::{Fragment, Vocabulary};
+use super::vocabulary::Vocabulary;
 use crate::analysis::is_free_text;
 
 const PLACEHOLDER: &str = "unknown_part";

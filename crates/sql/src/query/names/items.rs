@@ -14,7 +14,7 @@ use super::{
     spelling::Spelling,
 };
 use crate::{
-    query::{bare, folded, folded_path, quoted},
+    query::{bare, folded, folded_path, quoted, slashes::unmarked},
     sql_error::SqlError,
 };
 
@@ -46,7 +46,7 @@ impl Resolver<'_> {
                 }
                 // A computed item is called as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
                 SelectItem::UnnamedExpr(expr) => {
-                    let name = match bare(&expr).to_string() {
+                    let name = match unmarked(bare(&expr)).to_string() {
                         text if !texts.insert(text.clone()) => Some(format!("{text}:{}", position + 1)),
                         text => path_of(bare(&expr)).is_none().then_some(text),
                     };

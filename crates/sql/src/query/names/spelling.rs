@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectNamePart};
 
 use super::path::separate_path;
-use crate::query::{folded, quoted, take};
+use crate::query::{folded, quoted, slashes::unmarked, take};
 
 /// An expression without what makes no difference in SQL: parentheses, and the case and the quotes of names.
 #[derive(PartialEq)]
@@ -14,7 +14,7 @@ pub struct Spelling(ast::Expr);
 impl Spelling {
     pub fn of(expr: &ast::Expr) -> Self {
         let fold = |name: &mut Ident| *name = quoted(&folded(name));
-        let mut expr = expr.clone();
+        let mut expr = unmarked(expr);
         // Parentheses do matter in `(s).list[1]`, which is a field even if `s.list[1]` is of a table.
         _ = ast::visit_expressions_mut(&mut expr, |part| {
             separate_path(part);

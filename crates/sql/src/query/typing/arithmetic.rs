@@ -9,7 +9,7 @@ use datafusion_expr::Operator;
 
 use super::{
     meeting::{make_constants_unsigned, make_fractions_exact, widen_floats_beside_quotients},
-    operand::{Operand, Origin},
+    operand::Operand,
 };
 use crate::types::QUOTIENT_PLACES;
 
@@ -31,10 +31,6 @@ pub fn prepare(
     make_fractions_exact(&mut [left, right], schema)?;
     widen_floats_beside_quotients(&mut [left, right]);
     if left.is_whole() && right.is_whole() {
-        if operator == Operator::Divide && [left.origin, right.origin].contains(&Origin::Rounding) {
-            [left, right].into_iter().for_each(|side| side.cast(DataType::Float64));
-            return Ok(None);
-        }
         return Ok(of_integers(left, operator, right));
     }
     let Some((first, second)) = digits(&left.data_type).zip(digits(&right.data_type)) else { return Ok(None) };

@@ -28,6 +28,7 @@ use crate::{
     query::{
         FIRST, is_rounding,
         long_numbers::{beside_floats, unpadded},
+        slashes::Divisor,
         time_units::is_comparison,
     },
     sql_error::refusal,
@@ -95,11 +96,17 @@ fn without_select(expr: Expr) -> Expr {
     expr
 }
 
-pub(super) fn typed(expr: Expr, schema: &DFSchema) -> Result<Operand> {
+pub(super) fn typed(mut expr: Expr, schema: &DFSchema) -> Result<Operand> {
+    // The divisor of an interval has become the argument of a function.
+    Divisor::take_from(&mut expr);
+    let slash = if let Expr::BinaryExpr(it) = &mut expr { Divisor::take_from(&mut it.right) } else { None };
     let (outline, parts) = take_apart(beside_floats(without_select(expr), schema).data)?;
     let mut operands = Vec::with_capacity(parts.len());
     for part in parts {
         operands.push(typed(part, schema)?);
+    }
+    if let Some(slash) = slash.filter(|_| operands.iter().all(Operand::is_whole)) {
+        slash.divides_integers(operands.iter().any(|it| it.origin == Origin::Rounding));
     }
     of_operands(outline, operands, schema)
 }

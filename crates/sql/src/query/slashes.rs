@@ -1,0 +1,239 @@
+//! Finds each `/` of two integers, and where it is written. In a plan `/` and `//` are one operator.
+//!
+//! Neither the parser nor DataFusion keeps the place of an operator. So the divisor of a `/` has a mark from the parser
+//! to the choice of types: first a prefix whose span is the place, and then a call of [`Divisor`].
+
+use std::{
+    collections::HashMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::ControlFlow,
+    sync::{Arc, Mutex},
+};
+
+use arrow::datatypes::DataType;
+use datafusion_common::{
+    DFSchema, Result, ScalarValue, internal_err,
+    tree_node::{TreeNode, TreeNodeRecursion},
+};
+use datafusion_expr::{
+    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    planner::{ExprPlanner, PlannerResult, RawBinaryExpr},
+};
+use datafusion_sql::sqlparser::{
+    ast::{self, BinaryOperator, Ident, VisitMut},
+    parser::{Parser, ParserError},
+    tokenizer::{Span, Token, TokenWithSpan},
+};
+
+use super::{FIRST, calls::disguise, number, take};
+use crate::{sql_error::SqlError, unique::numbered};
+
+/// The tokenizer gives no such token.
+const BEFORE_DIVISOR: Token = Token::Char('/');
+
+/// A `/` of two integers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slash {
+    /// The workflow's function in whose text it is, if it is not in the query's.
+    pub function: Option<String>,
+    /// From it to the end of its divisor.
+    pub span: Span,
+    /// Whether it divides the `floor`, or the like, of an integer. PostgreSQL and DuckDB both give a fraction then.
+    pub is_rounded: bool,
+}
+
+impl Slash {
+    /// How to write it for a fraction. `sql` is the text that it is in.
+    pub fn with_cast(&self, sql: &str) -> String {
+        let offset = |at| crate::file::offset_of(sql, at);
+        let divisor = sql.get(offset(self.span.start) + 1..offset(self.span.end)).filter(|it| it.len() <= 100);
+        let divisor = Vec::from_iter(divisor.unwrap_or("divisor").split_whitespace()).join(" ");
+        format!("`/ CAST({divisor} AS DOUBLE)`")
+    }
+
+    /// Its refusal.
+    pub fn error(&self, sql: &str) -> SqlError {
+        let hint = format!("write `//` for the whole quotient, or {} for a fraction", self.with_cast(sql));
+        SqlError::new("`/` of two integers could mean a fraction or a whole number", hint).at(self.span)
+    }
+}
+
+/// Has the parser call [`parse_divisor`] after each `/`.
+pub(super) fn announce_divisors(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let with_mark = |it: TokenWithSpan| {
+        let mark = (it.token == Token::Div).then(|| TokenWithSpan::new(BEFORE_DIVISOR, it.span));
+        [it].into_iter().chain(mark)
+    };
+    tokens.into_iter().flat_map(with_mark).collect()
+}
+
+pub(super) fn parse_divisor(parser: &mut Parser, precedence: u8) -> Option<Result<ast::Expr, ParserError>> {
+    let start = parser.peek_token_ref().span.start;
+    parser.consume_token(&BEFORE_DIVISOR).then(|| {
+        let value = parser.parse_subexpr(precedence)?.into();
+        let span = Span::new(start, parser.get_current_token().span.end);
+        Ok(ast::Expr::Prefixed { prefix: Ident::with_span(span, ""), value })
+    })
+}
+
+/// The mark and the value of a divisor. Any other prefix is a name.
+fn as_divisor(expr: &mut ast::Expr) -> Option<(&mut Ident, &mut ast::Expr)> {
+    let ast::Expr::Prefixed { prefix, value } = expr else { return None };
+    (prefix.value.is_empty() || prefix.value.starts_with('/')).then_some((prefix, value))
+}
+
+/// Notes that the slashes of `body` are in the text of this function.
+pub(super) fn place_in_function(body: &mut ast::Expr, function: &str) {
+    _ = ast::visit_expressions_mut(body, |part| {
+        as_divisor(part).into_iter().for_each(|(mark, _)| mark.value = format!("/{function}"));
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// An expression as it is written.
+pub(super) fn unmarked(expr: &ast::Expr) -> ast::Expr {
+    let mut expr = expr.clone();
+    _ = ast::visit_expressions_mut(&mut expr, |part| {
+        if let Some((_, value)) = as_divisor(part) {
+            *part = take(value);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    expr
+}
+
+/// The slashes of one query.
+#[derive(Debug, Default)]
+pub struct Slashes {
+    marks: Vec<Ident>,
+    /// For each that has been planned, its position in `marks` and the key of its quotient.
+    planned: Mutex<Vec<(usize, u64)>>,
+    of_integers: Arc<OfIntegers>,
+}
+
+/// The keys of the quotients of integers, each with [`Slash::is_rounded`].
+type OfIntegers = Mutex<HashMap<u64, bool>>;
+
+impl Slashes {
+    /// Makes `syntax` fit for the planner, which must ask the result first about each operator.
+    pub(super) fn take_from(syntax: &mut impl VisitMut) -> Self {
+        let mut marks = vec![];
+        _ = ast::visit_expressions_mut(syntax, |part| {
+            if let Some((mark, value)) = as_divisor(part) {
+                disguise(value, number(marks.len()));
+                marks.push(mark.clone());
+                *part = take(value);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        Self { marks, ..Self::default() }
+    }
+
+    /// Those that divide integers, once the types have been chosen.
+    pub(super) fn of_integers(&self) -> Vec<Slash> {
+        let (planned, of_integers) = (self.planned.lock().unwrap(), self.of_integers.lock().unwrap());
+        let slash = |&(at, key): &(usize, u64)| {
+            let Ident { value, span, .. } = &self.marks[at];
+            let function = value.strip_prefix('/').map(str::to_owned);
+            Some(Slash { function, span: *span, is_rounded: *of_integers.get(&key)? })
+        };
+        let mut slashes = Vec::from_iter(planned.iter().filter_map(slash));
+        slashes.sort();
+        slashes.dedup();
+        slashes
+    }
+}
+
+impl ExprPlanner for Slashes {
+    fn plan_binary_op(&self, mut it: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        if it.op == BinaryOperator::DuckIntegerDivide {
+            it.op = BinaryOperator::Divide;
+        } else if let (BinaryOperator::Divide, Expr::ScalarFunction(call)) = (&it.op, &mut it.right)
+            && let (FIRST, [divisor, Expr::Literal(ScalarValue::Int64(Some(at)), _)]) =
+                (call.func.name(), &mut call.args[..])
+        {
+            let (divisor, at) = (std::mem::take(divisor), *at as usize);
+            let key = key_of([&it.left, &divisor], schema)?;
+            self.planned.lock().unwrap().push((at, key));
+            let signature = Signature::any(1, Volatility::Immutable);
+            let mark = Divisor { key, of_integers: self.of_integers.clone(), signature };
+            it.right = ScalarUDF::from(mark).call(vec![divisor]);
+        }
+        Ok(PlannerResult::Original(it))
+    }
+}
+
+/// A quotient that is written twice must stay the same expression, as a key of a `GROUP BY` shows. The plan then has
+/// only one of the two, which answers for both.
+fn key_of(sides: [&Expr; 2], schema: &DFSchema) -> Result<u64> {
+    let mut hasher = DefaultHasher::new();
+    sides.hash(&mut hasher);
+    for side in sides {
+        side.apply(|part| {
+            if let Expr::Column(_) = part {
+                part.get_type(schema).ok().hash(&mut hasher);
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(hasher.finish())
+}
+
+/// Gives its argument.
+#[derive(Clone, Debug)]
+pub struct Divisor {
+    key: u64,
+    of_integers: Arc<OfIntegers>,
+    signature: Signature,
+}
+
+impl Divisor {
+    /// Takes the mark off `expr`, if it has one.
+    pub fn take_from(expr: &mut Expr) -> Option<Self> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        let mark = call.func.inner().downcast_ref::<Self>()?.clone();
+        *expr = call.args.remove(0);
+        Some(mark)
+    }
+
+    /// Notes that both sides are integers.
+    pub fn divides_integers(&self, is_rounded: bool) {
+        *self.of_integers.lock().unwrap().entry(self.key).or_default() |= is_rounded;
+    }
+}
+
+impl PartialEq for Divisor {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for Divisor {}
+
+impl Hash for Divisor {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.key.hash(hasher);
+    }
+}
+
+impl ScalarUDFImpl for Divisor {
+    fn name(&self) -> &str {
+        ""
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        Ok(numbered(&arguments[0].schema_name().to_string(), 0))
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("the mark of a divisor is taken off, and never called")
+    }
+}
