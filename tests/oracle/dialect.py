@@ -7,7 +7,7 @@ tie-break out for the oracle.
 import datetime
 import re
 
-SETTINGS = ["SET integer_division = true", "SET default_null_order = 'NULLS_LAST_ON_ASC_FIRST_ON_DESC'"]
+SETTINGS = ["SET integer_division = true"]
 INTEGER_TYPES = {"TINYINT", "SMALLINT", "INT", "INTEGER", "BIGINT"}
 
 _TOKEN = re.compile(
@@ -24,7 +24,7 @@ _RULE_FUNCTIONS = ("rule_score", "rules_hit")
 
 def translate(sql, params=None):
     """The query in DuckDB's dialect. `$iteration`, `$last` and the rule functions stay for `bind`."""
-    out, opened = [], []
+    out = []
     for token in _tokens(sql):
         word = token.upper()
         if re.fullmatch(r"\d+\.\d*", token):
@@ -33,13 +33,6 @@ def translate(sql, params=None):
             token = _constant(params[token[1:]])
         elif word in ("SEMI", "ANTI") and out[-1].upper() == "LEFT":
             out.pop()
-        elif token == "(":
-            opened.append(len(out))
-        elif token == ")" and opened:
-            start = opened.pop()
-            if start and out[start - 1].upper() == "CAST" and out[-1].upper() in INTEGER_TYPES:
-                out[start - 1 :] = [cast(" ".join(out[start + 1 : -2]), out[-1])]
-                continue
         out.append(token)
     return " ".join(out)
 
@@ -49,17 +42,11 @@ def _constant(value):
     return "CAST('" + str(value).replace("'", "''") + f"' AS {kind})"
 
 
-def cast(expression, to):
-    """A cast that truncates a float on its way to an integer, where DuckDB would round."""
-    plain = f"CAST({expression} AS {to})"
-    if to.upper() not in INTEGER_TYPES:
-        return plain
-    truncated = f"CAST(trunc(CAST({expression} AS DOUBLE)) AS {to})"
-    return f"(CASE WHEN typeof({expression}) IN ('DOUBLE', 'FLOAT') THEN {truncated} ELSE {plain} END)"
-
-
 def cast_whole(expression, to):
-    """The cast of a `next` or an `update`, which must cut off no fraction."""
+    """The cast of a `next` or an `update`, which must not round for an integer or a decimal."""
+    if to.upper().startswith("DECIMAL"):
+        is_rounded = f"TRY_CAST({expression} AS DOUBLE) <> CAST(CAST({expression} AS {to}) AS DOUBLE)"
+        return f"(CASE WHEN {is_rounded} THEN error('a decimal is rounded') ELSE CAST({expression} AS {to}) END)"
     if to.upper() not in INTEGER_TYPES:
         return f"CAST({expression} AS {to})"
     has_fraction = f"TRY_CAST({expression} AS DOUBLE) % 1 <> 0"

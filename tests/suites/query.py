@@ -40,7 +40,7 @@ def write_workflow(queries, file):
 
 
 def connect(data=None, threads=1):
-    """DuckDB, with Baton's integer division and order of NULLs, and a view of each table in the data root."""
+    """DuckDB, with the `/` of integers that `check --fix` keeps, and a view of each table in the data root."""
     db = duckdb.connect(config={"threads": threads})
     for setting in dialect.SETTINGS:
         db.execute(setting)

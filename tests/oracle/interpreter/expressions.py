@@ -6,13 +6,18 @@ import re
 
 import sqlglot
 from sqlglot import exp
+from sqlglot.dialects.postgres import Postgres
 
 from .values import ERROR, fitted, settled_by
 
 
+class _Workflows(Postgres):
+    NULL_ORDERING = "nulls_are_last"
+
+
 def parse(sql):
-    """PostgreSQL sorts NULLs as the workflows do, and its `/` is their `//`."""
-    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql).replace("//", "/"), read="postgres")
+    """PostgreSQL's `/` is the workflows' `//`."""
+    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql).replace("//", "/"), read=_Workflows)
 
 
 def operands(node, connective=exp.And):
@@ -34,6 +39,7 @@ def _divide(a, b):
 
 
 def _cast(value, to):
+    value = round(value) if isinstance(value, float) and to.endswith("INT") else value
     value = {"TEXT": str, "VARCHAR": str, "BIGINT": int, "INT": int, "DOUBLE": float}[to](value)
     return ERROR if to == "INT" and not -(2**31) <= value < 2**31 else value
 

@@ -73,21 +73,23 @@ pub(super) fn negate(column: &Column) -> Option<Column> {
 /// A cast to an integer type.
 pub(super) fn cast(column: &Column, data_type: &DataType) -> Option<Column> {
     let from = column.data_type();
-    if !data_type.is_integer() || !(from.is_integer() || matches!(from, DataType::Boolean | DataType::Float64)) {
+    if !data_type.is_integer()
+        || !(from.is_integer() || matches!(from, DataType::Boolean | DataType::Float64 | DataType::Decimal128(_, 0)))
+    {
         return None;
     }
     let ints = match column.values() {
         Values::Int(ints) if within(data_type, ints.min().into(), ints.max().into()).is_some() => ints.clone(),
         Values::Int(ints) => ints.narrowed(),
         Values::Bool(bools) => Ints::bounded(simd::blend(bools, Side::Constant(1i8), Side::Constant(0)), 0, 1),
-        Values::Float(floats) => truncate(floats)?,
+        Values::Float(floats) => round(floats)?,
         _ => return None,
     };
     within(data_type, ints.min().into(), ints.max().into())?;
     Some(Column::from_ints(data_type.clone(), ints, column.nulls().cloned()))
 }
 
-fn truncate(floats: &[f64]) -> Option<Ints> {
+fn round(floats: &[f64]) -> Option<Ints> {
     // Without their signs, floats order as their bits do, and a NaN is greater than any number.
     let greatest = vectorised(
         #[inline(always)]
@@ -95,9 +97,13 @@ fn truncate(floats: &[f64]) -> Option<Ints> {
     );
     match f64::from_bits(greatest as u64) {
         // SAFETY: each is a number that the type holds.
-        ..2e9 => Some(Ints::new(simd::map(floats, |float| unsafe { float.to_int_unchecked::<i32>() }))),
+        ..2e9 => {
+            Some(Ints::new(simd::map(floats, |float| unsafe { float.round_ties_even().to_int_unchecked::<i32>() })))
+        }
         // SAFETY: as above.
-        2e9..9e18 => Some(Ints::new(simd::map(floats, |float| unsafe { float.to_int_unchecked::<i64>() }))),
+        2e9..9e18 => {
+            Some(Ints::new(simd::map(floats, |float| unsafe { float.round_ties_even().to_int_unchecked::<i64>() })))
+        }
         _ => None,
     }
 }

@@ -29,9 +29,9 @@ pub(crate) use attempt::{Attempt, by_halves, failed_rows, first_errors};
 use baton_expr::EvalError;
 use baton_sandbox::Supervisor;
 use baton_types::{
-    add_intervals, cast_to_text, correct_cast_to_zone, first_instants, floats_to_decimals, is_date_to_instant,
-    is_float_to_decimal, is_text_to_interval, is_zoned_sum, keeping_infinities, may_overflow_a_float,
-    texts_to_intervals, to_narrow_floats,
+    add_intervals, cast_to_text, correct_cast_to_zone, first_instants, floats_to_exact, is_date_to_instant,
+    is_float_to_exact, is_text_to_interval, is_zoned_sum, keeping_infinities, may_overflow_a_float, texts_to_intervals,
+    to_narrow_floats,
 };
 pub(crate) use cheap::is_short_search;
 pub(crate) use control::{choose, logic, rows_equal_to};
@@ -152,9 +152,9 @@ impl Call<'_> {
                 cast_to_text(&array()?)?
             }
             Function::Cast | Function::TryCast
-                if is_float_to_decimal(&arguments[0].data_type(), self.data_type, is_try) =>
+                if is_float_to_exact(&arguments[0].data_type(), self.data_type, is_try) =>
             {
-                return self.dispatch(vec![floats_to_decimals(&array()?, self.data_type, is_try)?.into()], rows);
+                return self.dispatch(vec![floats_to_exact(&array()?, self.data_type, is_try)?.into()], rows);
             }
             Function::Cast | Function::TryCast
                 if is_text_to_interval(&arguments[0].data_type(), self.data_type, is_try) =>

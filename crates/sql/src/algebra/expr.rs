@@ -8,9 +8,8 @@ use std::{
 use arrow::{array::AsArray, datatypes::DataType};
 use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey};
 use baton_types::{
-    correct_cast_to_zone, first_instants, floats_to_decimals, is_count_of_ticks, is_date_to_instant,
-    is_float_to_decimal, is_text_to_interval, may_overflow_a_float, texts_to_intervals, to_narrow_floats,
-    unlisted_offsets,
+    correct_cast_to_zone, first_instants, floats_to_exact, is_count_of_ticks, is_date_to_instant, is_float_to_exact,
+    is_text_to_interval, may_overflow_a_float, texts_to_intervals, to_narrow_floats, unlisted_offsets,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
@@ -181,14 +180,14 @@ fn cast_constant(known: &ScalarValue, to: &DataType) -> datafusion_common::Resul
     if is_date_to_instant(&known.data_type(), to) {
         return ScalarValue::try_from_array(&first_instants(&known.to_array()?, to, false)?, 0);
     }
-    if !is_float_to_decimal(&known.data_type(), to, false) {
+    if !is_float_to_exact(&known.data_type(), to, false) {
         let made = known.cast_to(to)?;
         if !matches!(to, DataType::Timestamp(_, Some(_))) {
             return Ok(made);
         }
         return ScalarValue::try_from_array(&correct_cast_to_zone(&known.to_array()?, made.to_array()?)?, 0);
     }
-    ScalarValue::try_from_array(&floats_to_decimals(&known.to_array()?, to, false)?, 0)?.cast_to(to)
+    ScalarValue::try_from_array(&floats_to_exact(&known.to_array()?, to, false)?, 0)?.cast_to(to)
 }
 
 /// Does the part of a cast that Arrow would do otherwise than SQL does.

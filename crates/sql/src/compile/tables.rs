@@ -17,7 +17,7 @@ use crate::{
     file::Text,
     kernels,
     sql_error::{SqlError, suggest},
-    types::{has_places, type_name, with_leaves},
+    types::{type_name, with_leaves},
     unique::distinct_names,
 };
 
@@ -83,16 +83,17 @@ pub fn keep_types(values: &mut [Expr], table: &Schema) {
     }
 }
 
-/// A cast that is an error where it would cut a fraction off for an integer, or a part off a time.
+/// A cast that is an error where it would round for an integer or a decimal, or cut a part off a time.
 fn without_loss(value: Expr, column: &Field) -> Expr {
     let to = column.data_type();
-    let read_as = |unit, zone| {
-        let data_type = DataType::Timestamp(unit, zone);
-        Expr { kind: ExprKind::TryCast(ready_for_cast(value.clone(), &data_type).into()), data_type }
-    };
+    let read_as =
+        |data_type| Expr { kind: ExprKind::TryCast(ready_for_cast(value.clone(), &data_type).into()), data_type };
     let whole = match (&value.data_type, to) {
-        (DataType::Utf8, DataType::Date32) => read_as(TimeUnit::Microsecond, None),
-        (DataType::Utf8, DataType::Timestamp(_, zone)) => read_as(TimeUnit::Nanosecond, zone.clone()),
+        (DataType::Utf8, DataType::Date32) => read_as(DataType::Timestamp(TimeUnit::Microsecond, None)),
+        (DataType::Utf8, DataType::Decimal128(..)) => read_as(DataType::Decimal256(76, 38)),
+        (DataType::Utf8, DataType::Timestamp(_, zone)) => {
+            read_as(DataType::Timestamp(TimeUnit::Nanosecond, zone.clone()))
+        }
         (DataType::Timestamp(unit, _), DataType::Timestamp(_, zone)) => {
             cast(value.clone(), &DataType::Timestamp(*unit, zone.clone()))
         }
@@ -109,9 +110,8 @@ fn without_loss(value: Expr, column: &Field) -> Expr {
 fn may_cut(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
-        (Float32 | Float64 | Decimal128(_, 1..) | Decimal256(_, 1..), _) => {
-            to.is_integer() || to.is_decimal() && !has_places(to)
-        }
+        (Decimal128(_, own) | Decimal256(_, own), Decimal128(_, places) | Decimal256(_, places)) => own > places,
+        (Float32 | Float64 | Decimal128(_, 1..) | Decimal256(_, 1..), _) => to.is_integer() || to.is_decimal(),
         (Timestamp(..), Date32) => true,
         (Timestamp(fine, _), Timestamp(coarse, _))
         | (Duration(fine), Duration(coarse))

@@ -16,7 +16,7 @@ use std::{
 
 use arrow::{
     array::{ArrayRef, AsArray},
-    datatypes::DataType,
+    datatypes::{DataType, Int64Type},
 };
 use baton_plan::{EvalError, Expr, ExprKind};
 use baton_types::{Style, formatter};
@@ -82,13 +82,23 @@ impl Kernel {
 /// Gives the values for a column of the loop, and fails where its second argument says that `data_type` would cut one.
 pub fn uncut(column: &str, data_type: &DataType) -> Kernel {
     let complaint = format!(
-        "does not fit `{column}`, which `start` has made a {}; give it a wider type there, as with 1.0 for 1 or with \
-         TIMESTAMP(9), or cut the value yourself with CAST",
+        "does not fit `{column}`, which `start` has made a {}; give it a wider type there, as with 1.0 for 1, more \
+         places or TIMESTAMP(9), or round the value yourself with CAST",
         type_name(data_type)
     );
     Kernel::new(format!("uncut[{column} {data_type}]"), None, move |arguments| {
         match arguments[1].as_boolean().iter().position(|is_cut| is_cut == Some(true)) {
             Some(row) => exec_err!("{} {complaint}", formatter(&arguments[0], Style::Iso)?.value(row)),
+            None => Ok(arguments[0].clone()),
+        }
+    })
+}
+
+/// Gives a computed `LIMIT` or `OFFSET`, unless it is negative.
+pub fn row_count() -> Kernel {
+    Kernel::new("row_count", None, |arguments| {
+        match arguments[0].as_primitive::<Int64Type>().iter().flatten().find(|rows| *rows < 0) {
+            Some(rows) => exec_err!("a LIMIT or OFFSET must not be negative, but is {rows}"),
             None => Ok(arguments[0].clone()),
         }
     })

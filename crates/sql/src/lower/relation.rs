@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
+    kernels,
     query::SetOperation,
     sql_error::SqlError,
     types::storable,
@@ -154,10 +155,13 @@ impl Lowering<'_> {
             )),
             _ => {
                 let (numbered, number) = site.rel.numbered(vec![], order, input.written_keys);
-                let skip = coalesce(skip.unwrap_or(integer(0)), integer(0));
+                let count = |rows: Option<Expr>, default: i64| {
+                    let checked = rows.map_or(integer(default), |rows| kernels::row_count().apply(vec![rows]));
+                    coalesce(checked, integer(default))
+                };
+                let (skip, fetch) = (count(skip, 0), count(fetch, i64::MAX));
                 let kind = ExprKind::Binary(Operator::Minus, Box::new(number.expr()), Box::new(skip));
                 let place = Expr { kind, data_type: DataType::Int64 };
-                let fetch = coalesce(fetch.unwrap_or(integer(i64::MAX)), integer(i64::MAX));
                 numbered.filter(vec![test(place.clone(), Operator::Gt, integer(0)), test(place, Operator::LtEq, fetch)])
             }
         };

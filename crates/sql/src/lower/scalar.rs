@@ -293,6 +293,9 @@ impl Site<'_, '_> {
         if let ("array_to_string", [list, ..]) = (name, &mut arguments[..]) {
             *list = ready_for_cast(list.clone(), &with_leaves(&list.data_type, |_| DataType::Utf8));
         }
+        if let ("array_sort", given @ 1..=2) = (name, arguments.len()) {
+            arguments.extend(["ASC", "NULLS LAST"][given - 1..].iter().map(|&order| Expr::literal(order.into())));
+        }
         apply_formats(name, &mut arguments)?;
         if let ("date_part", [part, span]) = (name, &mut arguments[..]) {
             let is_epoch =

@@ -97,7 +97,7 @@ impl Composite {
         let Some(ast::FunctionArgumentClause::OrderBy(keys)) = list.clauses.pop() else { return };
         for ast::OrderByExpr { expr, options, .. } in keys {
             let is_descending = options.sort == Some(ast::OrderBySort::Desc);
-            let has_nulls_first = options.nulls_first.unwrap_or(is_descending);
+            let has_nulls_first = options.nulls_first.unwrap_or(false);
             let direction = DESCENDING * usize::from(is_descending) + NULLS_FIRST * usize::from(has_nulls_first);
             list.args.extend([expr, number(direction)].map(argument));
         }

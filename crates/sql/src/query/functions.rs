@@ -14,6 +14,7 @@ use datafusion_expr::{
 };
 
 use super::{
+    epochs::FromEpoch,
     map_keys::MapExtract,
     names::{RuleCall, RuleColumn},
     rounding::{ROUNDINGS, Rounding},
@@ -53,6 +54,9 @@ impl Registry {
         for function in scalars.iter_mut().filter(|function| ROUNDINGS.contains(&function.name())) {
             *function = Arc::new(Rounding::new(function.clone()).into());
         }
+        for function in scalars.iter_mut().filter(|function| FromEpoch::is_for(function.name())) {
+            *function = Arc::new(FromEpoch(function.clone()).into());
+        }
         for function in scalars.iter_mut().filter(|function| function.name() == "map_extract") {
             *function = Arc::new(MapExtract(function.clone()).into());
         }
@@ -65,6 +69,7 @@ impl Registry {
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
         options.sql_parser.enable_subquery_sort_elimination = false;
+        options.sql_parser.default_null_ordering = "nulls_last".into();
         let mut planner_options = options.clone();
         planner_options.execution.time_zone = Some("UTC".parse().expect("it is a time zone"));
         Self {

@@ -6,6 +6,7 @@ mod calls;
 mod clocks;
 mod composites;
 mod declarations;
+mod epochs;
 mod frames;
 mod functions;
 mod group_keys;
