@@ -1,6 +1,6 @@
 //! Which expressions can fail. When in doubt, they can.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
@@ -64,6 +64,7 @@ fn is_total(expr: &Expr) -> bool {
         InList(..) => true,
         TryCast(value) => gives_null_for_misfits(&value.data_type, &expr.data_type),
         Negate(_) => expr.data_type.is_floating(),
+        Cast(_) | Binary(Operator::Plus | Operator::Minus | Operator::Multiply, ..) if has_room(expr) => true,
         Cast(value) => always_fits(&value.data_type, &expr.data_type),
         Binary(Operator::Plus | Operator::Minus | Operator::Multiply, ..) if expr.data_type == DataType::Int64 => {
             magnitude(expr).is_some()
@@ -112,6 +113,27 @@ fn magnitude(expr: &Expr) -> Option<i64> {
         (Binary(Operator::Plus | Operator::Minus, a, b), DataType::Int64) => magnitude(a)?.checked_add(magnitude(b)?),
         (Binary(Operator::Multiply, a, b), DataType::Int64) => magnitude(a)?.checked_mul(magnitude(b)?),
         _ => None,
+    }
+}
+
+/// Whether it is a decimal that is computed from integers and constants, in types that have all the digits for that.
+fn has_room(expr: &Expr) -> bool {
+    use ExprKind::*;
+    let DataType::Decimal128(digits, places) = expr.data_type else { return false };
+    let before_point = |digits: u8, places: i8| i16::from(digits) - i16::from(places);
+    match &expr.kind {
+        Literal(_) => true,
+        Cast(value) => match value.data_type {
+            DataType::Decimal128(own, own_places) => {
+                own_places <= places && before_point(own, own_places) <= before_point(digits, places) && has_room(value)
+            }
+            ref other => other.is_integer() && before_point(digits, places) >= 20,
+        },
+        Binary(Operator::Plus | Operator::Minus | Operator::Multiply, a, b) => {
+            digits < DECIMAL128_MAX_PRECISION && has_room(a) && has_room(b)
+        }
+        Case(arms, otherwise) => arms.iter().all(|(_, then)| has_room(then)) && has_room(otherwise),
+        _ => false,
     }
 }
 

@@ -11,7 +11,7 @@ use baton_plan::{EvalError, Expr, PredicateParser, ScopeColumn};
 use baton_sql::Predicates;
 
 const WHOLE: &str = "6 9 7 0 007 128 40000 3000000000 9007199254740993 9223372036854775807 9223372036854775808";
-const FRACTIONS: &str = "0.123456789012 2.718281828459 0.1 0.0 12.50 16777217.0 0.30000000000000004";
+const FRACTIONS: &str = "0.5 0.25 0.75 0.123456789012 2.718281828459 0.1 0.0 12.50 16777217.0 0.30000000000000004";
 
 #[derive(Debug, Default)]
 struct Counting(Predicates, AtomicUsize);
@@ -38,7 +38,7 @@ fn check(pattern: &str, data_type: &DataType, numbers: &str) -> usize {
 #[test]
 fn a_prepared_predicate_is_what_its_text_says() {
     let patterns = "x > #; x > -#; x = -(#); # <= x; x + # > 9; x * # - n > #; x // # > 1; x % # = 1; # - x > n; \
-        x > # // 3 * 3; x > # * 1; x BETWEEN # AND 90; # BETWEEN x AND n; x IN (1, #); n IN (1, 2) AND x > #; \
+        x > # // 3 * 3; x > # * 1; n * # > x; n + # > sqrt(x); x BETWEEN # AND 90; # BETWEEN x AND n; x IN (1, #); n IN (1, 2) AND x > #; \
         NOT (x > # OR t = 'a 5'); x > '#'; t = 'é #' AND x > #; t LIKE '%#%'; \"x #\" > 1; x > 1 -- #; x > 1e-#; \
         round(x, #) > 1; abs(x) > #; coalesce(x, #) > 2; CAST(x AS DOUBLE) > #; x > CAST(# AS BIGINT); \
         CAST(x AS DECIMAL(20, #)) > 1; CASE WHEN x > # THEN # ELSE n END > 2; (x > #) IS NOT TRUE; t || # = 'a6'; \

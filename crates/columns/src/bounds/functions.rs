@@ -44,8 +44,11 @@ fn by_ends(call: &Call, arguments: &[Bounds], is_total: bool) -> Option<Bounds> 
         (Function::Binary(operator @ (Plus | Minus | Multiply | Divide)), [x, y]) if keeps_type => {
             arithmetic::binary(*operator, x, y)
         }
+        (Function::Binary(Plus | Minus | Multiply), [x, y]) if call.data_type.is_decimal() => at_corners(call, x, y),
         (Function::Negate, [x]) if keeps_type => arithmetic::negate(x),
-        (Function::Cast, [x]) if is_number(call.data_type) && !x.data_type().is_temporal() => {
+        (Function::Cast, [x])
+            if (is_number(call.data_type) || call.data_type.is_decimal()) && !x.data_type().is_temporal() =>
+        {
             increasing(call, arguments, is_total)
         }
         (Function::Scalar(function), _) => scalar(function.name(), call, arguments, is_total, keeps_type),
@@ -107,10 +110,15 @@ fn power(call: &Call, base: &Bounds, exponent: &Bounds) -> Option<Bounds> {
         Some(_) => base.forgetting(&arithmetic::against_zero(Operator::Lt, &base.low)?),
         None => base.forgetting(&arithmetic::against_zero(Operator::LtEq, &base.low)?),
     };
-    let sides = [base.cleared(), exponent.cleared()];
+    at_corners(call, &base, exponent).map(widened)
+}
+
+/// For a function that is monotone in either argument while the other stands still.
+fn at_corners(call: &Call, x: &Bounds, y: &Bounds) -> Option<Bounds> {
+    let sides = [x.cleared(), y.cleared()];
     let (low, high) = arithmetic::corners(&sides[0], &sides[1], |x, y| value::apply(call, &[x.clone(), y.clone()]))?;
     let unknown = any(&sides, |side| side.unknown.clone());
-    Some(widened(Bounds { low, high, varies: Mask::All, fails: unknown.clone(), unknown }))
+    Some(Bounds { low, high, varies: any(&sides, |side| side.varies.clone()), fails: unknown.clone(), unknown })
 }
 
 fn widened(bounds: Bounds) -> Bounds {

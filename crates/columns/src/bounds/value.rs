@@ -32,7 +32,8 @@ pub struct Bounds {
 impl Bounds {
     /// Whether values of this type can be held between two ends.
     pub fn is_ordered(data_type: &DataType) -> bool {
-        is_stored_as_ints(data_type) || matches!(data_type, DataType::Float64 | DataType::Boolean)
+        is_stored_as_ints(data_type)
+            || matches!(data_type, DataType::Float64 | DataType::Boolean | DataType::Decimal128(..))
     }
 
     /// Values that are the same in all states.

@@ -8,6 +8,7 @@ use std::{fmt::Write, ops::Range, sync::Arc};
 use arrow::datatypes::DataType;
 use baton_expr::{EvalError, Expr, ExprKind, PredicateParser, ScopeColumn};
 use datafusion_common::ScalarValue::{self, Float64, Int64};
+use datafusion_expr::Operator;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
@@ -112,8 +113,23 @@ impl PreparedPredicates {
         }
         let prepared = self.parser.parse(&(text + &written.text[end..]), &scope.into()).ok()?;
         let has_number = |part: &Expr| part.any(&|it| it.as_column().is_some_and(|column| column >= self.scope.len()));
-        let is_unfit = |part: &Expr| goes_by_values(&part.data_type) || (!is_plain(part) && has_number(part));
+        // Arithmetic on fractions and integers is exact, which takes decimals for some values and not for others.
+        let is_exact = |part: &Expr| {
+            matches!(part.kind, ExprKind::Binary(..)) && part.data_type.is_floating() && !self.has_float(part)
+        };
+        let is_unfit =
+            |part: &Expr| goes_by_values(&part.data_type) || ((!is_plain(part) || is_exact(part)) && has_number(part));
         (!prepared.any(&is_unfit)).then_some(prepared)
+    }
+
+    /// Whether it is a float for another reason than its constants.
+    fn has_float(&self, part: &Expr) -> bool {
+        part.data_type.is_floating()
+            && match part.kind {
+                ExprKind::Column(at) => at < self.scope.len(),
+                ExprKind::Binary(Operator::Divide, ..) => true,
+                _ => part.children().into_iter().any(|child| self.has_float(child)),
+            }
     }
 
     /// Folds what the parser would, had it seen the numbers.
@@ -186,7 +202,10 @@ fn number(word: &str) -> Option<ScalarValue> {
     let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
     match word.split_once('.') {
         _ if word.len() > MOST_NUMBER_BYTES => None,
-        Some((whole, fraction)) if is_digits(whole) && is_digits(fraction) => Some(word.parse::<f64>().ok()?.into()),
+        Some((whole, fraction)) if is_digits(whole) && is_digits(fraction) => {
+            // One with more digits than its float has is compared with them all.
+            word.parse::<f64>().ok().filter(|it| word.len() <= 16 || it.to_string() == word).map(Into::into)
+        }
         None if is_digits(word) => Some(word.parse::<i64>().ok()?.into()),
         _ => None,
     }

@@ -56,8 +56,8 @@ fn integer_division_truncates_and_refuses_zero() {
 }
 
 #[test]
-fn casts_truncate_or_fail() {
-    check(&floats(&[2.9, -2.9]), |x| cast(x, &Int64), "2,-2");
+fn casts_round_or_fail() {
+    check(&floats(&[2.9, -2.9, 2.5, 3.5, -0.5]), |x| cast(x, &Int64), "3,-3,2,4,0");
     check(&floats(&[f64::NAN]), |x| cast(x, &Int64), "!cast");
     check(&ints(&[1 << 40]), |x| cast(x, &Int32), "!cast");
     check(&texts(&["1", "x"]), |x| cast(x, &Int64), "!cast");

@@ -106,7 +106,7 @@ fn split(rows: &Batch) -> (Vec<Option<Column>>, Vec<f64>) {
 /// A column's cells, if floats can stand for all of them.
 fn numbers(column: &Column) -> Option<Vec<f64>> {
     let mut numbers: Vec<f64> = match column.data_type() {
-        data_type if !Bounds::is_ordered(data_type) => return None,
+        data_type if !Bounds::is_ordered(data_type) || data_type.is_decimal() => return None,
         DataType::Boolean => column.bools()?.iter().map(f64::from).collect(),
         DataType::Float64 => column.floats()?.iter().map(|&it| if it.is_nan() { f64::NAN } else { it }).collect(),
         _ => with_ints!(column.ints()?, |ints| ints.iter().map(|int| int.wide() as f64).collect()),

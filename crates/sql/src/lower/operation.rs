@@ -1,9 +1,10 @@
 //! Operators and casts, applied to operands that are already lowered. Constants are folded where that cannot fail.
 
 use arrow::{
-    array::new_empty_array,
+    array::{ArrayRef, AsArray, Datum, new_empty_array},
     compute::{can_cast_types, kernels::numeric},
-    datatypes::DataType,
+    datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type},
+    error::ArrowError,
 };
 use baton_plan::{Expr, ExprKind};
 use baton_types::in_plan;
@@ -132,13 +133,13 @@ pub(super) fn binary(left: Expr, operator: Operator, right: Expr) -> Result<Expr
     if left.data_type.is_null() || right.data_type.is_null() {
         return Ok(null(&data_type));
     }
-    let folded = fold(&left, operator, &right).map(Expr::literal);
+    let folded = fold(&left, operator, &right).filter(|it| it.data_type() == data_type).map(Expr::literal);
     Ok(folded.unwrap_or_else(|| Expr { kind: ExprKind::Binary(operator, Box::new(left), Box::new(right)), data_type }))
 }
 
 /// Arithmetic on two constants, unless it fails: then the error belongs to the first row that reaches it.
 fn fold(left: &Expr, operator: Operator, right: &Expr) -> Option<ScalarValue> {
-    use ScalarValue::{Float64, Int64, Utf8};
+    use ScalarValue::{Decimal128, Float64, Int64, Utf8};
     Some(match (constant_of(left)?, operator, constant_of(right)?) {
         (&Int64(Some(a)), Operator::Plus, &Int64(Some(b))) => a.checked_add(b)?.into(),
         (&Int64(Some(a)), Operator::Minus, &Int64(Some(b))) => a.checked_sub(b)?.into(),
@@ -148,9 +149,23 @@ fn fold(left: &Expr, operator: Operator, right: &Expr) -> Option<ScalarValue> {
         (&Float64(Some(a)), Operator::Minus, &Float64(Some(b))) => (a - b).into(),
         (&Float64(Some(a)), Operator::Multiply, &Float64(Some(b))) => (a * b).into(),
         (&Float64(Some(a)), Operator::Divide, &Float64(Some(b))) if b != 0.0 => (a / b).into(),
+        (a @ Decimal128(..), Operator::Plus, b) => exactly(numeric::add, a, b)?,
+        (a @ Decimal128(..), Operator::Minus, b) => exactly(numeric::sub, a, b)?,
+        (a @ Decimal128(..), Operator::Multiply, b) => exactly(numeric::mul, a, b)?,
         (Utf8(Some(a)), Operator::StringConcat, Utf8(Some(b))) => Utf8(Some(format!("{a}{b}"))),
         _ => return None,
     })
+}
+
+/// Of decimals.
+fn exactly(
+    kernel: fn(&dyn Datum, &dyn Datum) -> std::result::Result<ArrayRef, ArrowError>,
+    left: &ScalarValue,
+    right: &ScalarValue,
+) -> Option<ScalarValue> {
+    let result = kernel(&left.to_array().ok()?, &right.to_array().ok()?).ok()?;
+    result.as_primitive_opt::<Decimal128Type>()?.validate_decimal_precision(DECIMAL128_MAX_PRECISION).ok()?;
+    ScalarValue::try_from_array(&result, 0).ok()
 }
 
 pub(super) fn in_list(value: Expr, list: Vec<Expr>) -> Result<Expr> {

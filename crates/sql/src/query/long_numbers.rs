@@ -192,6 +192,11 @@ fn is_long(digits: &str) -> bool {
     whole.len() + fraction.len() > f64::DIGITS as usize && !digits.parse().is_ok_and(is_kept)
 }
 
+/// Whether it is a fraction that carries digits which its `DOUBLE` lacks.
+pub fn is_long_fraction(value: &Expr) -> bool {
+    carried(value).is_some_and(|digits| digits.contains('.') && is_long(&digits))
+}
+
 /// Whether a fraction has more places than its `DOUBLE` shows.
 pub fn is_padded(digits: &str) -> bool {
     digits

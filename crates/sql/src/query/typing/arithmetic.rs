@@ -8,7 +8,8 @@ use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::Operator;
 
 use super::{
-    meeting::{make_constants_unsigned, make_fractions_exact, widen_floats_beside_quotients},
+    fractions::make_fractions_exact,
+    meeting::{make_constants_unsigned, widen_floats_beside_quotients},
     operand::Operand,
 };
 use crate::types::QUOTIENT_PLACES;

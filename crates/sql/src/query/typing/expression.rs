@@ -18,8 +18,9 @@ use datafusion_functions::core::coalesce;
 
 use super::{
     arithmetic,
+    fractions::{as_decimal, exact_part, make_fractions_exact, settle},
     items::Items,
-    meeting::{Meeting, make_fractions_exact, meet, meet_in_queries, narrow_constants},
+    meeting::{Meeting, meet, meet_in_queries, narrow_constants},
     operand::{Operand, Origin, item_type, written_decimal},
     untyped::{UNTYPED, read_texts},
 };
@@ -48,28 +49,13 @@ const OF_ITEMS: &str = "array_append array_concat array_except array_has array_h
 const INEXACT: &str = "acos acosh asin asinh atan atan2 atanh cbrt cos cosh cot degrees exp ln log log10 log2 radians sin sinh sqrt tan tanh";
 
 pub fn in_expression(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    Ok(typed(expr, schema)?.expr)
-}
-
-/// An expression that is made of [`Origin::Fractions`], with decimals in their place.
-pub(super) fn as_decimal(expr: Expr, schema: &DFSchema) -> Result<Operand> {
-    fn with_decimals(mut expr: Expr) -> Result<Expr> {
-        if let Some(exact) = written_decimal(&expr) {
-            return Ok(lit(exact));
-        }
-        if let Expr::ScalarSubquery(query) = &mut expr {
-            let mut items = Items::of(&query.subquery, 0)?;
-            let decimal = &mut Operand::constant(ScalarValue::Decimal128(None, 1, 0));
-            make_fractions_exact(&mut Vec::from_iter(items.operands.iter_mut().chain([decimal])), &DFSchema::empty())?;
-            items.put_into(&mut query.subquery)?;
-        }
-        let (outline, mut parts) = take_apart(expr)?;
-        for place in terms(&outline, parts.len()) {
-            parts[place] = with_decimals(std::mem::take(&mut parts[place]))?;
-        }
-        put_together(outline, parts.into_iter())
+    if let Expr::Alias(mut alias) = expr {
+        *alias.expr = in_expression(*alias.expr, schema)?;
+        return Ok(Expr::Alias(alias));
     }
-    typed(with_decimals(expr)?, schema)
+    let mut value = typed(expr, schema)?;
+    settle(&mut value, schema)?;
+    Ok(value.expr)
 }
 
 /// Whether it is only arithmetic on constants.
@@ -97,6 +83,9 @@ fn without_select(expr: Expr) -> Expr {
 }
 
 pub(super) fn typed(mut expr: Expr, schema: &DFSchema) -> Result<Operand> {
+    if let Some(float) = exact_part(&expr).and_then(|_| expr.get_type(schema).ok()) {
+        return Ok(Operand::new(expr, float));
+    }
     // The divisor of an interval has become the argument of a function.
     Divisor::take_from(&mut expr);
     let slash = if let Expr::BinaryExpr(it) = &mut expr { Divisor::take_from(&mut it.right) } else { None };
@@ -122,13 +111,20 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
     let wanted = prepare(&mut outline, &mut operands, schema)?;
     let stand_in = put_together(outline.clone(), operands.iter().map(Operand::stand_in))?;
     let data_type = stand_in.get_type(schema).unwrap_or(DataType::Null);
+    let terms = terms(&outline, operands.len());
     let origin = match &outline {
         Expr::ScalarSubquery(query) if query.subquery.schema().fields().len() == 1 => {
             Items::of(&query.subquery, 0)?.are_fractions.then_some(Origin::Fractions)
         }
         Expr::ScalarFunction(call) if data_type.is_integer() && is_rounding(call.name()) => Some(Origin::Rounding),
-        _ => origin(&data_type, terms(&outline, operands.len()).into_iter().map(|place| &operands[place])),
+        Expr::BinaryExpr(it) if it.op == Operator::Divide && data_type.is_floating() => None,
+        _ => origin(&data_type, terms.iter().map(|&place| &operands[place])),
     };
+    for (place, operand) in operands.iter_mut().enumerate() {
+        if origin != Some(Origin::Fractions) || terms.binary_search(&place).is_err() {
+            settle(operand, schema)?;
+        }
+    }
     let mut result = Operand::new(put_together(outline, operands.into_iter().map(|it| it.expr))?, data_type);
     result.origin = origin.filter(|_| result.origin == Origin::Other).unwrap_or(result.origin);
     wanted.into_iter().for_each(|wanted| result.cast(wanted));
@@ -251,9 +247,9 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
             make_room_for_default(value, default, schema)?;
         }
         (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), [value]) => {
-            let is_computed = written_decimal(&value.expr).is_none() && is_constant(&value.expr);
-            if field.data_type().is_decimal() && value.origin == Origin::Fractions && is_computed {
-                *value = as_decimal(std::mem::take(&mut value.expr), schema)?;
+            let to = item_type(field.data_type());
+            if to.is_integer() || to.is_string() || to.is_decimal() && written_decimal(&value.expr).is_none() {
+                as_decimal(value, schema)?;
             }
             round_for_cast(value, field.data_type());
         }
@@ -318,7 +314,7 @@ fn round_for_cast(value: &mut Operand, to: &DataType) {
 }
 
 /// The places, among so many operands, of those that decide which kind of number a part gives.
-fn terms(outline: &Expr, operands: usize) -> Vec<usize> {
+pub(super) fn terms(outline: &Expr, operands: usize) -> Vec<usize> {
     let is_term = |&place: &usize| match outline {
         Expr::Alias(_) | Expr::Negative(_) => true,
         Expr::BinaryExpr(it) => it.op.is_numerical_operators(),
@@ -349,7 +345,7 @@ fn origin<'a>(result: &DataType, terms: impl Iterator<Item = &'a Operand>) -> Op
 }
 
 /// A part without its operands, and those.
-fn take_apart(expr: Expr) -> Result<(Expr, Vec<Expr>)> {
+pub(super) fn take_apart(expr: Expr) -> Result<(Expr, Vec<Expr>)> {
     let mut parts = vec![];
     let outline = expr.map_children(|part| {
         parts.push(part);
@@ -358,6 +354,6 @@ fn take_apart(expr: Expr) -> Result<(Expr, Vec<Expr>)> {
     Ok((outline.data, parts))
 }
 
-fn put_together(outline: Expr, mut parts: impl Iterator<Item = Expr>) -> Result<Expr> {
+pub(super) fn put_together(outline: Expr, mut parts: impl Iterator<Item = Expr>) -> Result<Expr> {
     Ok(outline.map_children(|_| Ok(Transformed::yes(parts.next().expect("it was taken apart"))))?.data)
 }

@@ -7,9 +7,10 @@ use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
 
 use super::{
-    expression::{as_decimal, typed},
+    expression::typed,
+    fractions::{compare_exactly, make_fractions_exact},
     items::Items,
-    operand::{Operand, Origin, decimal, item_type},
+    operand::{Operand, decimal},
 };
 use crate::{
     algebra::fields::{ByName, in_order_of, misplaced_name},
@@ -48,6 +49,7 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
     make_fractions_exact(values, schema)?;
     make_constants_unsigned(values);
     if meeting == Meeting::Comparison {
+        compare_exactly(values, schema)?;
         widen_floats_beside_quotients(values);
     }
     let floats = values.iter().map(|it| it.data_type.clone()).filter(DataType::is_floating);
@@ -164,18 +166,6 @@ pub fn meet_in_queries(
     let mut all = Vec::from_iter(value.into_iter().chain(items.iter_mut().flat_map(|it| &mut it.operands)));
     meet(&mut all, meeting, schema.unwrap_or(&DFSchema::empty()))?;
     items.into_iter().zip(queries).try_for_each(|(items, query)| items.put_into(query))
-}
-
-/// Makes `0.5` a decimal where it meets one, unless a real float is there too.
-pub fn make_fractions_exact(values: &mut [&mut Operand], schema: &DFSchema) -> Result<()> {
-    if has(values, |it| item_type(&it.data_type).is_decimal() && it.origin != Origin::Integers)
-        && !has(values, |it| item_type(&it.data_type).is_floating() && it.origin != Origin::Fractions)
-    {
-        for value in values.iter_mut().filter(|it| it.origin == Origin::Fractions) {
-            **value = as_decimal(std::mem::take(&mut value.expr), value.schema.as_deref().unwrap_or(schema))?;
-        }
-    }
-    Ok(())
 }
 
 /// To DuckDB a quotient of decimals is a `DOUBLE`, and PostgreSQL makes one of any decimal that meets a `FLOAT`.

@@ -4,34 +4,49 @@
 
 mod arithmetic;
 mod expression;
+mod fractions;
 mod items;
 mod meeting;
 mod operand;
 mod planner;
 mod untyped;
 
+use std::cell::RefCell;
+
 use datafusion_common::{
     DFSchemaRef, Result,
     tree_node::{Transformed, TreeNode},
 };
-use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Union};
+use datafusion_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Union};
 pub use expression::in_expression;
 pub use planner::Operators;
 pub use untyped::{UNTYPED, hide_texts};
 
-use self::meeting::{Meeting, meet_in_queries};
+use self::{
+    fractions::{make_terms_exact, with_sums},
+    meeting::{Meeting, meet_in_queries},
+};
 use super::bind::restate_operator;
 
 pub fn in_plan(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Ok(in_operator(plan, &mut vec![])?.data)
+    Ok(in_operator(plan, &mut vec![], &mut vec![])?.data)
 }
 
 /// `tables` are those that a subquery can see, with the types that they have by now.
-fn in_operator(operator: LogicalPlan, tables: &mut Vec<DFSchemaRef>) -> Result<Transformed<LogicalPlan>> {
+/// `sums` gets the operator's columns that are decimals only for a `sum` of fractions, which its `SELECT` has yet to read.
+fn in_operator(
+    operator: LogicalPlan,
+    tables: &mut Vec<DFSchemaRef>,
+    sums: &mut Vec<String>,
+) -> Result<Transformed<LogicalPlan>> {
     let outer = tables.len();
-    let below = operator.map_children(|input| in_operator(input, tables))?;
-    let below = below.transform_data(|operator| operator.map_subqueries(|subquery| in_operator(subquery, tables)))?;
-    let operator = in_own_expressions(below, tables)?;
+    let below = operator.map_children(|input| in_operator(input, tables, sums))?;
+    let below = below
+        .transform_data(|operator| operator.map_subqueries(|subquery| in_operator(subquery, tables, &mut vec![])))?;
+    let operator = in_own_expressions(below, tables, sums)?;
+    if let LogicalPlan::Projection(_) | LogicalPlan::Distinct(Distinct::On(_)) = operator.data {
+        sums.clear();
+    }
     if let LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) = operator.data {
         tables.truncate(outer);
     }
@@ -42,12 +57,24 @@ fn in_operator(operator: LogicalPlan, tables: &mut Vec<DFSchemaRef>) -> Result<T
 }
 
 #[inline(never)] // Its frame would be on the stack once for each level of the plan.
-fn in_own_expressions(below: Transformed<LogicalPlan>, tables: &[DFSchemaRef]) -> Result<Transformed<LogicalPlan>> {
+fn in_own_expressions(
+    below: Transformed<LogicalPlan>,
+    tables: &[DFSchemaRef],
+    sums: &mut Vec<String>,
+) -> Result<Transformed<LogicalPlan>> {
+    let own_sums = RefCell::new(vec![]);
     let own = restate_operator(below.data, &|expr, schema| {
-        let typed = in_expression(with_outer_types(expr.clone(), tables)?, schema)?;
+        let mut written = with_sums(with_outer_types(expr.clone(), tables)?, sums)?;
+        if let Some(terms) = summed(&mut written)
+            && make_terms_exact(terms, schema)?
+        {
+            own_sums.borrow_mut().push(expr.qualified_name().1);
+        }
+        let typed = in_expression(written, schema)?;
         let has_changed = typed != expr;
         Ok(Transformed::new_transformed(typed, has_changed))
     })?;
+    sums.extend(own_sums.into_inner());
     let has_changed = below.transformed || own.transformed || matches!(own.data, LogicalPlan::Union(_));
     let operator = match own.data {
         LogicalPlan::Union(union) => in_union(union)?,
@@ -56,6 +83,16 @@ fn in_own_expressions(below: Transformed<LogicalPlan>, tables: &[DFSchemaRef]) -
         other => other,
     };
     Ok(Transformed::new_transformed(operator, has_changed))
+}
+
+/// The argument, if it is a call of `sum`.
+fn summed(expr: &mut Expr) -> Option<&mut Expr> {
+    match expr {
+        Expr::Alias(it) => summed(&mut it.expr),
+        Expr::AggregateFunction(call) if call.func.name() == "sum" => call.params.args.first_mut(),
+        Expr::WindowFunction(call) if call.fun.name() == "sum" => call.params.args.first_mut(),
+        _ => None,
+    }
 }
 
 /// A reference to an outer column has a copy of the type that the column had at first.

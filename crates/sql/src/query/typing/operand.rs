@@ -4,6 +4,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataT
 use datafusion_common::{DFSchemaRef, ScalarValue};
 use datafusion_expr::{Expr, cast, lit};
 
+use super::fractions::exact_part;
 use crate::query::long_numbers::carried;
 
 /// A `DOUBLE` constant with more digits before or after its point was not meant as a decimal, as `1e300` is not.
@@ -32,7 +33,8 @@ pub enum Origin {
 
 impl Operand {
     pub fn new(expr: Expr, data_type: DataType) -> Self {
-        let is_fraction = data_type == DataType::Float64 && written_decimal(&expr).is_some();
+        let is_fraction =
+            data_type == DataType::Float64 && written_decimal(&expr).is_some() || exact_part(&expr).is_some();
         Self { expr, data_type, origin: if is_fraction { Origin::Fractions } else { Origin::Other }, schema: None }
     }
 
