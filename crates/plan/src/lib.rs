@@ -29,6 +29,7 @@ pub use fingerprint::{FetchFingerprint, SplitFingerprint, fingerprint_fetches, f
 pub use graph::*;
 pub use graph_tools::{fields_of, schema_of};
 pub use key_path::{KeyColumn, Passage};
+pub use lineage::trace_columns;
 pub use replan::*;
 pub use reuse::Reuse;
 pub use row_counter::{Count, RowCounter, Site, Subject};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Expr, ExprKind, Graph, JoinKind, NodeId, Relation, RuleFunction};
+use crate::{Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation, RuleFunction};
 
 impl Graph {
     /// The names of the carried tables that a node reads in its own iteration, directly or through others.
@@ -25,32 +25,8 @@ impl Graph {
 
     /// By node and column: whether it is computed from a column of a state table.
     pub(crate) fn columns_from_state(&self) -> Vec<Vec<bool>> {
-        let mut nodes: Vec<Vec<bool>> = Vec::new();
-        for (id, node) in self.nodes.iter().enumerate() {
-            let inputs = node.relation.inputs();
-            let read = Vec::from_iter(inputs.iter().flat_map(|input| nodes[*input].iter().copied()));
-            let of = |expr: &Expr| expr.any(&|part| part.as_column().is_some_and(|column| read[column]));
-            let mut columns = match &node.relation {
-                Relation::State(_) => vec![true; self.width(id)],
-                Relation::Project(_, exprs) => exprs.iter().map(of).collect(),
-                Relation::Aggregate(_, groups) => {
-                    let calls = groups.calls.iter().map(|call| call.arguments.iter().any(of));
-                    groups.keys.iter().map(of).chain(calls).collect()
-                }
-                Relation::Window(_, window) => {
-                    let calls = window.calls.iter().map(|call| call.function.arguments().into_iter().any(of));
-                    read.iter().copied().chain(calls).collect()
-                }
-                Relation::Union(_) => {
-                    (0..self.width(id)).map(|at| inputs.iter().any(|input| nodes[*input][at])).collect()
-                }
-                Relation::Join(left, _, join) if !join.kind.gives_right_columns() => nodes[*left].clone(),
-                _ => read.clone(),
-            };
-            columns.resize(self.width(id), false);
-            nodes.push(columns);
-        }
-        nodes
+        let reads = |expr: &Expr, read: &[bool]| expr.any(&|part| part.as_column().is_some_and(|column| read[column]));
+        trace_columns(&self.nodes, |leaf| matches!(leaf, Relation::State(_)), reads)
     }
 
     /// By node and column: the rule set whose `rules_hit` it holds in every row, unchanged and of the version at hand.
@@ -90,4 +66,37 @@ impl Graph {
         }
         nodes
     }
+}
+
+/// By node and column: whether it has some property. All columns of a source have it. `holds` tells whether an expression
+/// has, given which columns of its inputs do.
+pub fn trace_columns(
+    graph: &[Node],
+    is_source: fn(&Relation) -> bool,
+    holds: fn(&Expr, &[bool]) -> bool,
+) -> Vec<Vec<bool>> {
+    let mut nodes: Vec<Vec<bool>> = Vec::new();
+    for node in graph {
+        let (inputs, width) = (node.relation.inputs(), node.schema.fields().len());
+        let read = Vec::from_iter(inputs.iter().flat_map(|input| nodes[*input].iter().copied()));
+        let of = |expr: &Expr| holds(expr, &read);
+        let mut columns = match &node.relation {
+            source if is_source(source) => vec![true; width],
+            Relation::Project(_, exprs) => exprs.iter().map(of).collect(),
+            Relation::Aggregate(_, groups) => {
+                let calls = groups.calls.iter().map(|call| call.arguments.iter().any(of));
+                groups.keys.iter().map(of).chain(calls).collect()
+            }
+            Relation::Window(_, window) => {
+                let calls = window.calls.iter().map(|call| call.function.arguments().into_iter().any(of));
+                read.iter().copied().chain(calls).collect()
+            }
+            Relation::Union(_) => (0..width).map(|at| inputs.iter().any(|input| nodes[*input][at])).collect(),
+            Relation::Join(left, _, join) if !join.kind.gives_right_columns() => nodes[*left].clone(),
+            _ => read.clone(),
+        };
+        columns.resize(width, false);
+        nodes.push(columns);
+    }
+    nodes
 }

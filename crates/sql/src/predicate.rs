@@ -44,12 +44,8 @@ impl Predicates {
         (self.0.params.clone(), self.0.functions().cloned().collect())
     }
 
-    /// Those of a predicate that has no other fault.
-    pub(crate) fn slashes_of_integers(&self, text: &str, scope: &[ScopeColumn]) -> Vec<Slash> {
-        self.read(text, scope).map(|(_, slashes)| slashes).unwrap_or_default()
-    }
-
-    fn read(&self, text: &str, scope: &[ScopeColumn]) -> Result<(Expr, Vec<Slash>), SqlError> {
+    /// The condition, and each `/` for which it must be refused.
+    pub(crate) fn read(&self, text: &str, scope: &[ScopeColumn]) -> Result<(Expr, Vec<Slash>), SqlError> {
         with_stack_for(self.bytes_of(text), || predicate(text, scope, &self.0))
     }
 

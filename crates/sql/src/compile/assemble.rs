@@ -36,12 +36,12 @@ impl Compiler<'_> {
             in_flight: sections.in_flight,
             max_state_bytes: sections.max_state_bytes,
             retained_versions: sections.retained_versions,
-            nodes: std::mem::take(&mut self.nodes),
             inputs: inputs.into_iter().collect::<Option<_>>()?,
             state: state.into_iter().collect::<Option<_>>()?,
             carried: carried.into_iter().collect::<Option<_>>()?,
             sinks: sinks.into_iter().collect::<Option<_>>()?,
             until,
+            nodes: std::mem::take(&mut self.nodes),
             predicates: Arc::new(Predicates(self.declared.clone())),
         })
     }

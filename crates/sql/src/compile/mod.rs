@@ -22,7 +22,7 @@ use crate::{
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
-    query::{Binder, Declarations, Mention, Query},
+    query::{Binder, Declarations, Mention, Query, Slash},
     sql_error::{SqlError, suggest},
     types::storable,
     unique::distinct_names,
@@ -35,6 +35,8 @@ pub fn compile(
 ) -> Result<Graph, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
     let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
+    let nodes = std::mem::take(&mut compiler.nodes);
+    compiler.refuse_slashes(graph.as_ref().map_or(&nodes, |graph| &graph.nodes));
     graph.iter().for_each(|graph| compiler.refuse_slashes_in_rules(graph));
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
@@ -62,6 +64,8 @@ struct Compiler<'a> {
     /// The tables that are being compiled, each waiting for the next.
     waiting: Vec<usize>,
     nodes: Vec<Node>,
+    /// Each `/` of two integers, with the origin of its query.
+    slashes: Vec<(Slash, String)>,
     diagnostics: Vec<Diagnostic>,
 }
 
@@ -101,6 +105,7 @@ impl<'a> Compiler<'a> {
             models: HashMap::new(),
             waiting: vec![],
             nodes: vec![],
+            slashes: vec![],
             diagnostics: sections.diagnostics.clone(),
         };
         for (position, sql_error) in sql_errors {
@@ -291,7 +296,7 @@ impl<'a> Compiler<'a> {
         self.begin(sql, origin.into());
         let lowered = binder.query(query).and_then(|(plan, names, slashes)| {
             // The table has its types all the same, so those that read it are checked too.
-            slashes.iter().for_each(|slash| self.refuse_slash(slash, sql, origin));
+            self.slashes.extend(slashes.into_iter().map(|slash| (slash, origin.into())));
             let (rel, values) =
                 lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
             Ok(Lowered { rel, values, names })

@@ -1,9 +1,14 @@
 //! Refuses each `/` of two integers, in queries, functions and the rules that are written out, and gives its mend.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::repeat,
+};
 
-use baton_plan::{Graph, RuleTexts};
+use arrow::datatypes::DataType;
+use baton_plan::{Expr, ExprKind, Graph, Node, Relation, RuleTexts, trace_columns};
 use baton_protocol::view::{Diagnostic, Edit, Mend};
+use datafusion_expr::Operator;
 use datafusion_sql::sqlparser::{
     dialect::GenericDialect,
     tokenizer::{Location, Span, Token, Tokenizer},
@@ -12,57 +17,111 @@ use datafusion_sql::sqlparser::{
 use super::Compiler;
 use crate::{
     Predicates,
-    file::{Text, location_of, offset_of},
-    query::Slash,
+    file::{location_of, offset_of},
+    query::{Slash, is_rounding},
     sql_error::{Place, SqlError},
 };
 
 impl Compiler<'_> {
-    /// One that is in the query `sql`, or in a function that this calls.
-    pub(super) fn refuse_slash(&mut self, slash: &Slash, sql: &Text, origin: &str) {
-        let function = self.sections.functions.iter().find(|(it, _)| Some(&it.name) == slash.function.as_ref());
-        let (sql, origin) = function.map_or((sql, origin.into()), |(it, sql)| (sql, format!("function `{}`", it.name)));
-        self.diagnostics.push(with_mend(sql.locate(&origin, slash.error(&sql.value)), slash, &sql.value));
+    /// `nodes` are those of the queries that have compiled.
+    pub(super) fn refuse_slashes(&mut self, nodes: &[Node]) {
+        // The release before divided a rounded integer as a float, so `//` would not keep that answer.
+        let rounded = trace_columns(nodes, |_| false, is_rounded);
+        let mut unsure = BTreeSet::new();
+        for node in nodes {
+            let read = read_by(node, &rounded);
+            unsure.extend(node.relation.exprs().iter().any(|it| divides_rounded(it, &read)).then_some(&*node.origin));
+        }
+        for (slash, origin) in std::mem::take(&mut self.slashes) {
+            self.refuse_slash(&slash, &origin, !unsure.contains(&*origin));
+        }
+    }
+
+    /// One that is in the query `origin`, or in a function that this calls.
+    fn refuse_slash(&mut self, slash: &Slash, origin: &str, can_mend: bool) {
+        let (sql, origin) = match self.sections.functions.iter().find(|it| Some(&it.0.name) == slash.function.as_ref())
+        {
+            Some((function, sql)) => (sql, format!("function `{}`", function.name)),
+            None => (&self.sources[origin], origin.into()),
+        };
+        let diagnostic = sql.locate(&origin, slash.error(&sql.value));
+        self.note_slash(diagnostic, can_mend.then(|| slash.with_cast(&sql.value)));
+    }
+
+    /// A function or a rule may be used twice, and is mended only if both uses allow it.
+    fn note_slash(&mut self, diagnostic: Diagnostic, with_cast: Option<String>) {
+        let mend = with_cast.map(|with_cast| Mend {
+            edits: vec![Edit { line: diagnostic.line, column: diagnostic.column, old: "/".into(), new: "//".into() }],
+            note: format!("wrote `//`, which gives the whole quotient. For a fraction, write {with_cast}"),
+        });
+        let place = (diagnostic.line, diagnostic.column);
+        match self.diagnostics.iter_mut().find(|it| (it.line, it.column) == place && it.hint == diagnostic.hint) {
+            Some(known) => known.mend = known.mend.take().and(mend),
+            None => self.diagnostics.push(Diagnostic { mend, ..diagnostic }),
+        }
     }
 
     /// Rules are data, so in general they are read when they are applied. A constant can be read now.
     pub(super) fn refuse_slashes_in_rules(&mut self, graph: &Graph) {
         let predicates = Predicates(self.declared.clone());
         let has_functions_to_mend = self.sections.functions.iter().any(|(it, _)| has_slash(&it.sql));
-        for (state, table) in graph.state.iter().enumerate() {
-            let calls = graph.nodes.iter().flat_map(|node| node.relation.rule_calls());
-            let scopes = Vec::from_iter(calls.filter(|call| call.state == state).map(|call| &call.scope));
-            if scopes.is_empty() {
-                continue;
-            }
-            let rules = RuleTexts::of(graph, state).fragments.into_iter().filter(|it| it.is_whole());
-            for rule in rules.map(|it| it.text).filter(|rule| has_functions_to_mend || has_slash(rule)) {
-                for slash in scopes.iter().flat_map(|scope| predicates.slashes_of_integers(&rule, scope)) {
-                    self.refuse_slash_in_rule(&slash, &rule, &table.name);
-                }
+        let (rounded, mut texts) = (trace_columns(&graph.nodes, |_| false, is_rounded), BTreeMap::new());
+        for (node, call) in graph.nodes.iter().flat_map(|node| repeat(node).zip(node.relation.rule_calls())) {
+            let read = read_by(node, &rounded);
+            let scope = call.arguments.iter().map(|it| it.as_ref().is_some_and(|it| is_rounded(it, &read)));
+            let scope = Vec::from_iter(scope);
+            let rules = texts.entry(call.state).or_insert_with(|| RuleTexts::of(graph, call.state)).fragments.iter();
+            for rule in rules.filter(|it| it.is_whole() && (has_functions_to_mend || has_slash(&it.text))) {
+                let Ok((condition, slashes)) = predicates.read(&rule.text, &call.scope) else { continue };
+                let (rule_set, can_mend) = (&graph.state[call.state].name, !divides_rounded(&condition, &scope));
+                slashes.iter().for_each(|slash| self.refuse_slash_in_rule(slash, &rule.text, rule_set, can_mend));
             }
         }
     }
 
-    fn refuse_slash_in_rule(&mut self, slash: &Slash, rule: &str, rule_set: &str) {
-        let (name, origin) = (&self.sections.tables[self.positions[rule_set]].name, format!("a rule of `{rule_set}`"));
+    fn refuse_slash_in_rule(&mut self, slash: &Slash, rule: &str, rule_set: &str, can_mend: bool) {
+        let origin = format!("a rule of `{rule_set}`");
         if slash.function.is_some() {
-            return self.refuse_slash(slash, name, &origin);
+            return self.refuse_slash(slash, &origin, can_mend);
         }
-        let earlier = rule[..offset_of(rule, slash.span.start)].matches('/').count();
-        let known = self.diagnostics.len();
+        let (earlier, mut found) = (rule[..offset_of(rule, slash.span.start)].matches('/').count(), vec![]);
         for sql in self.sources.values().chain(self.sections.functions.iter().map(|(_, sql)| sql)) {
-            for at in in_constants(&sql.value, rule, earlier) {
-                let diagnostic = sql.locate(&origin, slash.error(rule).at(Span::new(at, at)));
-                self.diagnostics.push(with_mend(diagnostic, slash, rule));
-            }
+            let places = in_constants(&sql.value, rule, earlier).into_iter();
+            found.extend(places.map(|at| sql.locate(&origin, slash.error(rule).at(Span::new(at, at)))));
         }
         // It is a parameter, or has been put together of constants.
-        if self.diagnostics.len() == known {
-            let sql_error = SqlError { place: Place::Start, ..slash.error(rule) };
-            self.diagnostics.push(name.locate(&format!("{origin}, `{rule:.200}`"), sql_error));
+        if found.is_empty() {
+            let (name, origin) =
+                (&self.sections.tables[self.positions[rule_set]].name, format!("{origin}, `{rule:.200}`"));
+            self.diagnostics.push(name.locate(&origin, SqlError { place: Place::Start, ..slash.error(rule) }));
         }
+        found.into_iter().for_each(|it| self.note_slash(it, can_mend.then(|| slash.with_cast(rule))));
     }
+}
+
+/// Whether it may be an integer that comes from `floor` or its kin, given which columns may.
+fn is_rounded(expr: &Expr, columns: &[bool]) -> bool {
+    // The values of `array_agg` and `arg_max` are packed into bytes.
+    (expr.data_type.is_integer() || expr.data_type.is_nested() || expr.data_type == DataType::Binary)
+        && match &expr.kind {
+            ExprKind::Column(at) => columns[*at],
+            ExprKind::Function(function, _) if is_rounding(function.name()) => true,
+            _ => expr.children().into_iter().any(|part| is_rounded(part, columns)),
+        }
+}
+
+fn divides_rounded(expr: &Expr, columns: &[bool]) -> bool {
+    expr.any(&|part| matches!(part.kind, ExprKind::Binary(Operator::Divide, ..)) && is_rounded(part, columns))
+}
+
+/// For each column that the node's expressions can read. The keys of a join each go by their own side.
+fn read_by(node: &Node, rounded: &[Vec<bool>]) -> Vec<bool> {
+    let inputs = node.relation.inputs();
+    let mut read = Vec::from_iter(inputs.iter().flat_map(|input| rounded[*input].iter().copied()));
+    if let Relation::Join(_, right, _) = node.relation {
+        read.iter_mut().zip(&rounded[right]).for_each(|(own, of_right)| *own |= of_right);
+    }
+    read
 }
 
 /// Whether SQL, or a piece of it, may have a `/`.
@@ -84,12 +143,6 @@ fn in_constants(sql: &str, text: &str, earlier: usize) -> Vec<Location> {
     };
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().unwrap_or_default();
     tokens.iter().filter(|it| is_text(&it.token)).filter_map(|it| place(it.span)).collect()
-}
-
-fn with_mend(diagnostic: Diagnostic, slash: &Slash, sql: &str) -> Diagnostic {
-    let edit = Edit { line: diagnostic.line, column: diagnostic.column, old: "/".into(), new: "//".into() };
-    let note = format!("wrote `//`, which gives the whole quotient. For a fraction, write {}", slash.with_cast(sql));
-    Diagnostic { mend: (!slash.is_rounded).then(|| Mend { edits: vec![edit], note }), ..diagnostic }
 }
 
 /// The rules that may have a `/` and cannot be read before the run: each rule set's name, and words that describe them.

@@ -44,7 +44,7 @@ pub use long_numbers::{from_digits, is_padded};
 pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
 pub use rewrite::written_interval;
-use rounding::is_rounding;
+pub use rounding::is_rounding;
 pub use slashes::Slash;
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;

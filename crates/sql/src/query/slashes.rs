@@ -4,7 +4,7 @@
 //! to the choice of types: first a prefix whose span is the place, and then a call of [`Divisor`].
 
 use std::{
-    collections::HashMap,
+    collections::HashSet,
     hash::{DefaultHasher, Hash, Hasher},
     ops::ControlFlow,
     sync::{Arc, Mutex},
@@ -38,8 +38,6 @@ pub struct Slash {
     pub function: Option<String>,
     /// From it to the end of its divisor.
     pub span: Span,
-    /// Whether it divides the `floor`, or the like, of an integer. PostgreSQL and DuckDB both give a fraction then.
-    pub is_rounded: bool,
 }
 
 impl Slash {
@@ -111,8 +109,8 @@ pub struct Slashes {
     of_integers: Arc<OfIntegers>,
 }
 
-/// The keys of the quotients of integers, each with [`Slash::is_rounded`].
-type OfIntegers = Mutex<HashMap<u64, bool>>;
+/// The keys of the quotients of integers.
+type OfIntegers = Mutex<HashSet<u64>>;
 
 impl Slashes {
     /// Makes `syntax` fit for the planner, which must ask the result first about each operator.
@@ -135,7 +133,7 @@ impl Slashes {
         let slash = |&(at, key): &(usize, u64)| {
             let Ident { value, span, .. } = &self.marks[at];
             let function = value.strip_prefix('/').map(str::to_owned);
-            Some(Slash { function, span: *span, is_rounded: *of_integers.get(&key)? })
+            of_integers.contains(&key).then_some(Slash { function, span: *span })
         };
         let mut slashes = Vec::from_iter(planned.iter().filter_map(slash));
         slashes.sort();
@@ -197,8 +195,8 @@ impl Divisor {
     }
 
     /// Notes that both sides are integers.
-    pub fn divides_integers(&self, is_rounded: bool) {
-        *self.of_integers.lock().unwrap().entry(self.key).or_default() |= is_rounded;
+    pub fn divides_integers(&self) {
+        self.of_integers.lock().unwrap().insert(self.key);
     }
 }
 

@@ -27,7 +27,7 @@ use super::{
 use crate::{
     kernels,
     query::{
-        FIRST, is_rounding,
+        FIRST,
         long_numbers::{beside_floats, unpadded},
         slashes::Divisor,
         time_units::is_comparison,
@@ -95,7 +95,7 @@ pub(super) fn typed(mut expr: Expr, schema: &DFSchema) -> Result<Operand> {
         operands.push(typed(part, schema)?);
     }
     if let Some(slash) = slash.filter(|_| operands.iter().all(Operand::is_whole)) {
-        slash.divides_integers(operands.iter().any(|it| it.origin == Origin::Rounding));
+        slash.divides_integers();
     }
     of_operands(outline, operands, schema)
 }
@@ -116,7 +116,6 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
         Expr::ScalarSubquery(query) if query.subquery.schema().fields().len() == 1 => {
             Items::of(&query.subquery, 0)?.are_fractions.then_some(Origin::Fractions)
         }
-        Expr::ScalarFunction(call) if data_type.is_integer() && is_rounding(call.name()) => Some(Origin::Rounding),
         Expr::BinaryExpr(it) if it.op == Operator::Divide && data_type.is_floating() => None,
         _ => origin(&data_type, terms.iter().map(|&place| &operands[place])),
     };
@@ -334,9 +333,6 @@ fn origin<'a>(result: &DataType, terms: impl Iterator<Item = &'a Operand>) -> Op
             || item_type(it).is_decimal() && result.is_decimal()
     };
     let terms = Vec::from_iter(terms);
-    if result.is_integer() {
-        return terms.iter().any(|term| term.origin == Origin::Rounding).then_some(Origin::Rounding);
-    }
     let mut origins = terms.iter().filter(|term| is_alike(&term.data_type)).map(|term| term.origin);
     match origins.next() {
         Some(first) => origins.all(|other| other == first).then_some(first),

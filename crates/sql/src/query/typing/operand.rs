@@ -26,8 +26,6 @@ pub enum Origin {
     Fractions,
     /// It is a decimal only because no integer holds both a `BIGINT` and a `BIGINT UNSIGNED`.
     Integers,
-    /// It is an integer only because `floor` and its kin keep the type of one. In PostgreSQL they do not.
-    Rounding,
     Other,
 }
 
