@@ -40,11 +40,11 @@ CASE {{i ; m ; x}} WHEN {{'7' ; 2.5 ; 0 ; NULL}} THEN 'yes' ELSE 'no' END
 {{coalesce ; nullif ; greatest ; least}}(s, {{'' ; p ; NULL}})
 {{coalesce ; nullif ; greatest ; least}}(ok, false)
 coalesce(ok, 'true')
-{{coalesce(w, 0) ; greatest(w, 5) ; nullif(w, 0) ; CASE WHEN ok THEN w ELSE 5 END ; (w + 1) ; (w - i) ; (w * 3) ; w % 100 ; abs(w) ; nullif(i, 0.5) ; nullif(i, r)}} / 10
-{{ifnull(i, 0) ; ifnull(i, '0') ; ifnull(m, 0.5) ; ifnull(s, 'none') ; ifnull(d, e) ; ifnull(w, 0) / 10 ; ifnull(ok, false) ; ifnull(opened, closed)}}
+{{coalesce(w, 0) ; greatest(w, 5) ; nullif(w, 0) ; CASE WHEN ok THEN w ELSE 5 END ; (w + 1) ; (w - i) ; (w * 3) ; w % 100 ; abs(w) ; nullif(i, 0.5) ; nullif(i, r)}} // 10
+{{ifnull(i, 0) ; ifnull(i, '0') ; ifnull(m, 0.5) ; ifnull(s, 'none') ; ifnull(d, e) ; ifnull(w, 0) // 10 ; ifnull(ok, false) ; ifnull(opened, closed)}}
 (SELECT max(v) FROM (SELECT {{i ; w ; m ; x}} AS v FROM t {{UNION ALL ; UNION ; EXCEPT}} SELECT {{'99' ; 99 ; 99.5 ; NULL ; digits FROM t ; n FROM t}}) AS q)
 (SELECT max(v) FROM (SELECT '99' AS v {{UNION ALL ; UNION}} SELECT {{i ; m}} FROM t) AS q)
-(SELECT max(v) / 10 FROM (SELECT w AS v FROM t UNION ALL SELECT {{0 ; u FROM t}}) AS q)
+(SELECT max(v) // 10 FROM (SELECT w AS v FROM t UNION ALL SELECT {{0 ; u FROM t}}) AS q)
 (SELECT max(v) FROM (VALUES {{(980), ('12400') ; ('980'), (12400) ; (1), (2.5) ; (NULL), (3) ; (1), ('a') ; (CAST(1 AS DECIMAL(4, 2))), (2.125)}}) AS q(v))
 (ARRAY[{{i, '5' ; '5', i ; i, 0.5 ; m, 0.125 ; w, 1 ; i, digits}}])[{{1 ; 2}}]
 {{i ; w ; m ; x ; f ; '7'}} {{IN ; NOT IN ; > ALL ; = ANY}} (SELECT {{n ; w ; r ; x ; 2.01 ; 0.1}} FROM t WHERE id < 6)

@@ -8,7 +8,7 @@ array_to_string(ARRAY[{{opened, closed ; tz ; tm}}], ',')
 (SELECT quantile_disc(i, {{2.0 / 3 ; 1.0 / 3 ; 1.0 / 6 ; 5.0 / 6 ; 0 ; 1}}) FROM t) -- as DuckDB
 (SELECT {{arg_max ; arg_min}}(id, (ok, i)) FROM t WHERE id < 6) -- as DuckDB
 (SELECT array_agg(id ORDER BY {{(ok, i) ; l}} {{DESC NULLS LAST ; NULLS FIRST ; DESC NULLS FIRST ; NULLS LAST}}) FROM t) -- as DuckDB
-(SELECT {{regr_slope ; corr ; covar_pop}}(i, 1000 / h) FILTER (WHERE h <> 0) FROM t)
+(SELECT {{regr_slope ; corr ; covar_pop}}(i, 1000 // h) FILTER (WHERE h <> 0) FROM t)
 (SELECT (array_agg(id ORDER BY i DESC NULLS LAST))[{{1 ; 2 ; 9}}] FROM t)
 (SELECT sum(v) AS v FROM (VALUES (2), (2), (2), (2), (5)) AS q(v) GROUP BY {{v ORDER BY -v ; v % 4 ORDER BY v % 4 ; ROLLUP (v) ORDER BY -v}} LIMIT 1)
 TIMESTAMP '1970-01-01' + CAST(1700000000 + id * {{0.125 ; 0.123}} AS DECIMAL(16, 3)) * INTERVAL '1 second'

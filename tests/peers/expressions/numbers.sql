@@ -4,9 +4,12 @@
 @column = i ; n ; w ; m ; r ; x ; f
 
 @number {{+ ; - ; * ; = ; < ; >=}} @number
-@number / nullif(@number, 0)
+@number // nullif(@number, 0)
+{{@exact ; x ; f ; 0.5 ; 1.15}} / nullif(@number, 0)
+@whole / nullif({{@exact ; x ; f ; 0.5 ; 1.15}}, 0)
+@whole / nullif(@whole, 0) -- refused: `//`
 {{@whole ; @exact ; x}} % nullif({{@whole ; @exact ; x}}, 0)
-{{i ; w ; m}} {{/ ; %}} {{0 ; n ; r}}
+{{i ; w ; m}} {{// ; %}} {{0 ; n ; r}}
 -{{h ; i ; n ; @exact ; x ; f}}
 {{-w ; i * '2'}} -- refused: (?i)cast
 +@column
@@ -42,9 +45,16 @@ m / 1.15 = 100
 m * r * r * r * m -- exactly
 CAST(m AS DECIMAL(38, 18)) * {{1.15 ; 0.5}} -- exactly
 CAST(m AS DECIMAL(38, 10)) {{> ; + ; /}} {{1.15 ; nullif(x, 0) ; nullif(r, 0)}}
-m {{< ; = ; >}} {{CAST('NaN' AS FLOAT8) ; CAST('Infinity' AS FLOAT8) ; 1e30 ; exp(i / 100) ; x / 1e20}}
+m {{< ; = ; >}} {{CAST('NaN' AS FLOAT8) ; CAST('Infinity' AS FLOAT8) ; 1e30 ; exp(i // 100) ; x / 1e20}}
 {{coalesce ; greatest ; least}}({{m ; x / 3e9 ; x * 1e20}}, {{r ; x / 3e9}})
 CASE WHEN ok THEN m ELSE x / 3e9 END
+
+-- So is one that meets only integers.
+{{i ; n ; w ; 100 ; 0.7}} {{+ ; - ; * ; %}} {{1.15 ; 0.1 ; (1 - 0.07)}} {{= ; >= ; <}} {{115 ; 8.05 ; 7.1 ; 0.07 ; 0.8}}
+{{round ; trunc}}({{1.005 ; 2.675 ; i * 0.145 ; -0.285 * k}}, 2)
+{{floor ; ceil ; round}}({{i * 1.15 ; 100 * 0.07 ; k * 0.1 * 5}})
+CAST({{2.5 ; -0.5 ; i * 0.5 ; 19.99 * 100 ; x ; f ; x * 100 ; CAST(k AS FLOAT8) / 2}} AS {{INTEGER ; BIGINT}})
+CAST({{1.10 ; i * 1.15 ; 0.1 + 0.2}} AS VARCHAR)
 
 -- Operators.
 {{i ; h ; w ; m ; x ; 2 ; (i - 5)}} ^ {{2 ; 0 ; 3}}
@@ -55,14 +65,14 @@ abs(i) {{& ; | ; << ; >>}} 2 {{& ; | ; << ; >> ; + ; * ; - ; = ; <}} 1
 abs(i) {{+ ; *}} 2 {{& ; | ; << ; >>}} 1
 x & 1
 ~i
-{{7 - 2 - 1 ; 7 - -k ; 2 + 3 * k ; 24 / 4 / 2 ; 7 % 4 * 2 ; -k * -k ; - - k ; 2 * -k + 1}}
+{{7 - 2 - 1 ; 7 - -k ; 2 + 3 * k ; 24 // 4 // 2 ; 7 % 4 * 2 ; -k * -k ; - - k ; 2 * -k + 1}}
 {{k + 1 || 'a' ; 'a' || k + 1 ; 'a' || k * 2 ; 'a' || k - 1 ; k * 2 || 'a' ; 'a' || -k ; '1' || k + 1 ; s || p = 'A1321' ; s || p LIKE 'A%' ; s LIKE p || '%' ; s ~ p || '.'}}
 {{NOT i = 7 ; NOT ok AND i > 0 ; ok OR i > 0 AND k > 2 ; i = 7 IS NULL ; i > 0 IS NOT TRUE ; NOT i IS NULL ; i + 1 IS NULL ; NOT i IN (7) ; NOT s LIKE 'A%'}}
 {{ok = i IN (7, 0) ; ok = i BETWEEN 0 AND 7 ; ok = s LIKE 'A%' ; s LIKE 'A%' = ok ; i BETWEEN 0 AND 7 = ok ; i IN (7) = ok ; ok = s ~ 'A' ; s ~ 'A' = ok}}
 {{i IS DISTINCT FROM 7 AND ok ; i IS NOT DISTINCT FROM 7 OR ok ; ok IS DISTINCT FROM true AND false ; ok IS NOT DISTINCT FROM i > 0 ; i IS DISTINCT FROM k + 5}}
 {{-i::text::int ; -2::int + 1 ; i BETWEEN 1 + 1 AND 3 * 3 AND ok ; i BETWEEN 0 AND 7 OR ok}}
 {{CAST(2147483647 AS INTEGER) + i ; 9223372036854775807 + n ; h * h * h * h ; i * i * i ; n * n * n * n ; w - 40 ; u - 40 ; b - u ; w - u ; b + b ; b * b}}
-{{1e3 ; 1.5e-3 ; .5 ; 5. ; 007 ; -9223372036854775808 ; 9223372036854775808 ; 9223372036854775808 / 10 ; 7 / 2 ; -7 / 2 ; 7 / 2.0 ; -7 % 3 ; 7.5 % 2}}
+{{1e3 ; 1.5e-3 ; .5 ; 5. ; 007 ; -9223372036854775808 ; 9223372036854775808 ; 9223372036854775808 // 10 ; 7 // 2 ; -7 // 2 ; 7 / 2.0 ; -7 % 3 ; 7.5 % 2}}
 
 -- Functions.
 {{abs ; ceil ; ceiling ; floor ; round ; trunc ; cbrt ; degrees ; radians ; sin ; cos ; tan ; atan ; tanh ; asinh ; isnan}}(@column)
@@ -86,6 +96,6 @@ atan2({{k ; x}}, {{h ; x ; 1}})
 {{~n + 1 ; 2 * ~n - 1 ; ~n & 3 ; ~n * 2 ; ~w}}
 power(CAST({{10 ; 1.05}} AS FLOAT8), {{id - 15 ; 30 * id ; 0.37}}) -- exactly
 CAST({{m * 1.10 ; m + 0.0000 ; m * -1.10 ; m * (1 + 0.10) ; nullif(m, r) ; nullif(m, 0.125) ; nullif(i, m) ; nullif(f, 2.25)}} AS VARCHAR)
-{{floor(i / 7) / 52 ; round(i, -2) / 1000 ; (ceil(i) + 1) / 3 ; 3 / nullif(trunc(i), 0) ; floor(w) / 2}} -- as PostgreSQL
+{{floor(i // 7) / 52 ; round(i, -2) / 1000 ; (ceil(i) + 1) / 3 ; 3 / nullif(trunc(i), 0) ; floor(w) / 2}} -- refused: `//`
 {{round((m + 1585.93) / 12 * 6, 2) ; floor((m + 28) / 12 * 12) ; (SELECT floor(avg(m + 1) * 3) FROM t WHERE id IN (0, 3, 5))}} -- as PostgreSQL
 CAST(f * (m / 3) AS FLOAT8)

@@ -8,12 +8,12 @@ date_part(@time_part, tm)
 date_part({{'year' ; 'month' ; 'day' ; @time_part}}, {{closed - opened ; opened - closed ; closed - d ; tz - closed ; INTERVAL '14 months 40 days 30 hours 90 minutes 75.5 seconds' ; INTERVAL '-90 minutes' ; INTERVAL '1 year' ; closed - opened + INTERVAL '1 hour'}})
 extract({{YEAR ; MONTH ; DAY ; DOW ; ISODOW ; DOY ; WEEK ; QUARTER ; HOUR ; MINUTE ; SECOND ; EPOCH ; MILLISECONDS}} FROM {{d ; opened}})
 extract({{DAY ; HOUR ; MINUTE ; SECOND ; EPOCH}} FROM closed - opened)
-{{date_part('year', d) ; extract(YEAR FROM d) ; extract(MONTH FROM d) ; date_part('minute', closed) ; extract(DAY FROM closed - opened)}} {{/ 10 ; / 60 ; * 10000000 ; % 4}}
+{{date_part('year', d) ; extract(YEAR FROM d) ; extract(MONTH FROM d) ; date_part('minute', closed) ; extract(DAY FROM closed - opened)}} {{// 10 ; // 60 ; * 10000000 ; % 4}}
 date_trunc({{'year' ; 'quarter' ; 'month' ; 'week' ; 'day' ; 'hour' ; 'minute' ; 'second' ; 'millisecond' ; 'MONTH'}}, {{d ; opened ; tz}})
 {{d ; opened ; tz}} {{+ ; -}} @interval
 opened + INTERVAL {{'01:30:00' ; '1 day ago'}} -- refused: name each unit
 tm {{+ ; -}} {{INTERVAL '90 minutes' ; INTERVAL '36 hours'}}
-{{d + 1 ; d - 30 ; d + k ; k + d ; d - h ; e - d ; (e - d) / 7 ; (e - d) / 365.25 ; e - d > 30 ; d + tm ; d - DATE '2024-01-01' ; d - '2024-01-01' ; abs(e - d)}}
+{{d + 1 ; d - 30 ; d + k ; k + d ; d - h ; e - d ; (e - d) // 7 ; (e - d) / 365.25 ; e - d > 30 ; d + tm ; d - DATE '2024-01-01' ; d - '2024-01-01' ; abs(e - d)}}
 {{closed - opened ; opened - closed ; closed - d ; d - closed ; tz - opened ; d + (closed - opened) ; opened + (closed - opened) ; -1 * (closed - opened) ; (closed - opened) + (closed - opened) ; (closed - opened) * 2 ; (closed - opened) / 2 ; closed - '2024-01-01'}}
 {{d ; opened}} + {{k * INTERVAL '1 day' ; INTERVAL '1 month' * k ; INTERVAL '1 hour' * 1.5 ; INTERVAL '1 day' / 2 ; (INTERVAL '1 day' + INTERVAL '2 hours') ; CASE WHEN ok THEN INTERVAL '12 hours' ELSE INTERVAL '1 day' END ; CAST(k || ' days' AS INTERVAL) ; CAST(k || ' hours' AS INTERVAL) ; -INTERVAL '1 day'}}
 d + INTERVAL '1 day' {{+ INTERVAL '2 hours' ; > e ; = e ; - opened}}
