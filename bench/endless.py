@@ -21,7 +21,7 @@ from harness import Cluster
 WINDOW = 100
 WORKFLOW = """
 inputs:
-  rates: {{path: rates.csv, refresh: {refresh}}}
+  rates: {{path: rates.csv, columns: {{rate: BIGINT}}, refresh: {refresh}}}
 loop: {{iterations: endless, in_flight: 8}}
 retain: {{versions: {retained}}}
 carry:

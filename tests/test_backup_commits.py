@@ -15,7 +15,7 @@ from harness.secured import request
 from test_backup import answer, submit
 
 COUNTER = """
-inputs: {today: "days/{iteration}/"}
+inputs: {today: {path: "days/{iteration}/", columns: {n: BIGINT}}}
 loop: {iterations: 4}
 state: {t: {start: SELECT 0 AS c, next: SELECT c + 1 FROM t}}
 steps: {s: "SELECT n, c FROM today, t"}

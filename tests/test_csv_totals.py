@@ -1,93 +1,84 @@
-"""A row of totals that one query leaves out may not count in another, and some such rows cannot be found."""
+"""Every record after the header is a row. Nothing looks for totals, and `skip_last` leaves out the last lines."""
+
+import gzip
 
 import pytest
 
-from harness.queries import refusal, rows, write
+from harness.queries import mended, refusal, rows, write
+from test_csv import stream
 
 SUM = "SELECT sum(paid) FROM t"
 CLAIMS = "paid,id,region\n100,A,n\n150,B,s\n350,C,n\n"
-LABELLED, BLANK = ({"t.csv": CLAIMS + row} for row in ("600,Total,\n", "600,,\n"))
-LIMITS = "(VALUES (50, 'n'), (60, 's')) v(most, place)"
-
-
-def windowed(keys):
-    return f"SELECT sum(paid), max(s) FROM (SELECT *, sum(paid) OVER ({keys}) AS s FROM t)"
 
 
 @pytest.mark.parametrize(
-    ("file", "sql"),
+    ("text", "want"),
     [
-        (LABELLED, f"SELECT paid / ({SUM}) FROM t WHERE id <> 'Total'"),
-        (
-            LABELLED,
-            "SELECT id FROM t WHERE id <> 'Total' AND paid > (SELECT avg(x) FROM (SELECT 2 * paid AS x FROM t))",
-        ),
-        (LABELLED, f"{windowed('')} WHERE id <> 'Total'"),
-        (BLANK, f"{windowed('PARTITION BY paid > 100')} WHERE id IS NOT NULL"),
-        (BLANK, f"{SUM} WHERE id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM t u WHERE u.paid > t.paid)"),
-        (LABELLED, "SELECT paid / (SELECT stddev(paid) FROM t) FROM t WHERE id <> 'Total'"),
-        (LABELLED, "SELECT paid / (SELECT max(paid * 0.5) FROM t) FROM t WHERE id <> 'Total'"),
-        (LABELLED, "SELECT paid / (SELECT sum(coalesce(paid, 0)) FROM t) FROM t WHERE id <> 'Total'"),
-        (
-            LABELLED,
-            "SELECT paid / (SELECT sum(paid - coalesce(fee, 0)) FROM (SELECT paid, paid / 9 AS fee FROM t)) FROM t"
-            " WHERE id <> 'Total'",
-        ),
+        ("kind,paid\nGlass,500\nTheft,1500\nTotal,9100\n", 11100),
+        ("id,severity,witnesses,paid\n1,Minor,1,900\n2,Major,2,4100\n3,Total Loss,3,30500\n", 35500),
+        (CLAIMS + "600,Total,\n", 1200),
+        (CLAIMS + "600,,\n", 1200),
+        (CLAIMS + "600,,\n70,D,s\n", 1270),
+        (CLAIMS + "600,,\n,Exported today,\n", 1200),
+        (CLAIMS + "200,Average,\n", 800),
+        ("currency,paid,kind\nEUR,100,Glass\nEUR,250,Fire\nEUR,300,Theft\nEUR,650,Total\n", 1300),
     ],
-    ids=range(9),
+    ids=range(8),
 )
-def test_a_total_that_is_left_out_only_on_one_way_is_refused(file, sql, tmp_path):
-    assert "row of totals" in refusal(*write(tmp_path, file, sql))
+def test_a_row_counts_whatever_it_is_called_and_adds_up_to(text, want, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path / "file", {"t.csv": text}, SUM)) == [(want,)]
+    assert rows(cluster, *stream(tmp_path / "stream", [text] * 2, SUM, columns={"paid": "BIGINT"})) == [(want,)] * 2
 
 
-@pytest.mark.parametrize("file", [LABELLED, BLANK], ids=["labelled", "blank"])
 @pytest.mark.parametrize(
     "sql",
     [
-        f"{SUM} WHERE id <> 'Total' AND paid < ({SUM} WHERE id <> 'Total')",
-        f"{SUM} WHERE id <> 'Total' AND paid < ({SUM} WHERE region = 'n')",
-        f"{SUM} WHERE id <> 'Total' AND paid < (SELECT sum(paid) FILTER (WHERE id <> 'Total') FROM t)",
-        f"{SUM} WHERE id <> 'Total' AND paid > 0 AND region IN (SELECT region FROM t)",
-        f"{SUM} WHERE id <> 'Total' AND EXISTS (SELECT 1 FROM {LIMITS} WHERE most < paid)",
-        f"{SUM} WHERE id <> 'Total' AND EXISTS (SELECT 1 FROM {LIMITS} WHERE most < paid GROUP BY place)",
-        f"{SUM} WHERE id <> 'Total' AND EXISTS (SELECT 1 FROM t u WHERE u.region = t.region AND u.paid >= t.paid)",
-        f"{windowed('PARTITION BY region')} WHERE id <> 'Total' AND paid > 0",
-        f"{SUM} WHERE id IN (SELECT id FROM t WHERE id <> 'Total' INTERSECT SELECT id FROM t)",
+        f"{SUM} WHERE id <> 'Total'",
+        f"{SUM} WHERE id NOT IN (SELECT id FROM t WHERE id LIKE '%Total%')",
+        "SELECT sum(paid) FROM (SELECT * FROM t EXCEPT SELECT * FROM t WHERE id = 'Total')",
+        f"{SUM} LEFT JOIN (SELECT id FROM t WHERE id = 'Total') b ON b.id = t.id WHERE b.id IS NULL",
+        "SELECT 4 * median(paid) FILTER (WHERE id <> 'Total') FROM t",
     ],
-    ids=range(9),
+    ids=range(5),
 )
-def test_one_that_changes_no_answer_is_not(file, sql, cluster, tmp_path):
-    assert rows(cluster, *write(tmp_path, file, sql))[0][0] == 600
+def test_a_query_may_leave_a_total_out_in_any_way(sql, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, {"t.csv": CLAIMS + "600,Total,\n"}, sql)) == [(600,)]
 
 
-@pytest.mark.parametrize("row", ["600,,100%", "600,, - ", "600,NULL,NULL"])
-def test_a_whole_share_a_dash_or_a_null_describes_no_claim(row, cluster, tmp_path):
-    file = {"t.csv": f"{CLAIMS}{row}\n"}
-    assert "row of totals" in refusal(*write(tmp_path, file, SUM))
-    assert rows(cluster, *write(tmp_path, file, f"{SUM} WHERE id <> 'NULL'")) == [(600,)]
+@pytest.mark.parametrize("end", ["", "\n", "\n\n"])
+@pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
+def test_skip_last_leaves_out_lines_whatever_they_hold(end, line_break, cluster, tmp_path):
+    text = f'{CLAIMS}600,Total,\n\nPrinted by "Ann{end}'.replace("\n", line_break)
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, SUM, {"csv": {"skip_last": 3}})) == [(600,)]
 
 
-@pytest.mark.parametrize(
-    "other",
-    [
-        f"{SUM} WHERE paid > 0",
-        "SELECT max(paid) FROM t",
-        "SELECT count(*) FROM t",
-        "SELECT sum(CASE WHEN paid > 0 THEN paid END) FROM t",
-    ],
-)
-def test_a_filter_that_lets_a_total_pass_is_not_excused_by_another(other, tmp_path):
-    sql = f"SELECT paid / ({other}) FROM t WHERE id <> 'Total'"
-    assert "row of totals" in refusal(*write(tmp_path, LABELLED, sql))
+@pytest.mark.parametrize("name", ["t.csv", "t.csv.gz"])
+@pytest.mark.parametrize("count", [262_142, 262_143, 700_000])
+def test_also_of_a_file_that_is_read_in_pieces(name, count, cluster, tmp_path):
+    """With the first two counts, a piece begins among the last lines."""
+    text = ("paid\n" + "100\n" * count + f"{100 * count}\nthe end\n").encode()
+    files = {name: gzip.compress(text) if name.endswith(".gz") else text}
+    assert rows(cluster, *write(tmp_path, files, SUM, {"csv": {"skip_last": 2}})) == [(100 * count,)]
 
 
-def test_a_column_that_the_total_leaves_blank_may_be_summed_whole(cluster, tmp_path):
-    file = {"t.csv": "id,paid,rate\nA,100,0.5\nB,200,0.25\nC,50,0.75\nTotal,350,\n"}
-    sql = f"{SUM} WHERE id <> 'Total' AND rate > (SELECT avg(rate) FROM t)"
-    assert rows(cluster, *write(tmp_path, file, sql)) == [(50,)]
+def test_and_of_each_batch(cluster, tmp_path):
+    batches, options = [CLAIMS + "600,Total,\n", "paid\nTotal\n"], {"columns": {"paid": "INT"}, "csv": {"skip_last": 1}}
+    assert rows(cluster, *stream(tmp_path, batches, SUM, **options)) == [(600,), (None,)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-csv-totals-without-a-label-were-counted.md")
-@pytest.mark.parametrize("rest", ["70,D,s", ",Exported today,"])
-def test_a_total_without_a_label_is_found_before_the_last_row(rest, tmp_path):
-    assert "row of totals" in refusal(*write(tmp_path, {"t.csv": f"{CLAIMS}600,,\n{rest}\n"}, SUM))
+def test_a_label_among_ids_is_refused_like_any_text(cluster, tmp_path):
+    said, got = mended(cluster, *write(tmp_path, {"t.csv": "id,paid\n1,5\n2,6\nTotal,11\n"}, f"{SUM} WHERE id > 0"))
+    assert "`Total` in `id` on line 4" in said and got == [(11,)]
+
+
+@pytest.mark.parametrize(("text", "want"), [("id,paid\n1,5\n,\n\n2,6\n", 2), ("id\n1\n\n2\n", 3)])
+def test_an_empty_record_is_a_row_only_if_there_is_one_column(text, want, cluster, tmp_path):
+    assert rows(cluster, *write(tmp_path, {"t.csv": text}, "SELECT count(*) FROM t")) == [(want,)]
+
+
+@pytest.mark.parametrize("again", ["id,name", '"id","name"', '\ufeff"id","name"', "id, name"])
+def test_a_repeated_header_is_an_error_that_names_its_line(again, cluster, tmp_path):
+    text, sql = f"id,name\nA,Ann\nid,Bob\n{again}\nC,Cy\n", "SELECT count(*) FROM t"
+    assert "line 4 repeats the header" in refusal(*write(tmp_path / "file", {"t.csv": text}, sql))
+    status = cluster.wait_for_phase(cluster.submit(*stream(tmp_path / "stream", ["id,name\n", text], sql)), "failed")
+    assert status["saved_version"] == 1 and "line 4 repeats the header" in status["reason"]

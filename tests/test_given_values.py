@@ -246,3 +246,14 @@ def test_why_not_names_the_guard_that_dropped_a_row(client, column):
 def test_a_list_that_table_writes_can_be_given_back(client, tmp_path):
     run = holding(client, [["a, b"]])
     assert rows(fork_with(run, run.csv("state/s", 2), tmp_path).state("s")) == [{"v": ["a, b"]}]
+
+
+@pytest.mark.parametrize(
+    "paid",
+    [[5, float("nan")], list(numpy.float32([5, float("nan")])), pandas.Series([5, float("nan")]).array],
+    ids=range(3),
+)
+def test_a_column_with_a_nan_stays_one_of_floats(client, paid):
+    found = over(client, {"k": [1, 2], "paid": paid}).results("out")
+    first, second = (row["paid"] for row in rows(found))
+    assert isinstance(first, float) and (first, second) == (5, None)

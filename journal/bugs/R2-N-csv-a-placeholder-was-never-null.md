@@ -1,6 +1,6 @@
 # A placeholder among numbers or dates was never NULL
 
-**State:** fixed, and open for the cases under Left. **Found by:** the fourth independent check of clients and connectors.
+**State:** fixed; among words or codes it is no fault. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the fourth independent check of clients and connectors.
 
 **How it showed.** In a file that had `NULL` for missing values, `police_report IS NULL` flagged 0 of 2 claims, `count(paid)` gave 4 for 2, and claims without a number joined each other.
 

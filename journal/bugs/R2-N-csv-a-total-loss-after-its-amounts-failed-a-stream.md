@@ -1,6 +1,6 @@
 # A claim whose kind, `Total loss`, stood after its amounts failed a stream
 
-**State:** fixed, and open for the case under Cost. **Found by:** the review of the fixes for CSV and PostgreSQL inputs.
+**State:** fixed, as nothing looks for totals. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the review of the fixes for CSV and PostgreSQL inputs.
 
 **How it showed.** Claims with 1, 2 and 1 cars were enough.
 

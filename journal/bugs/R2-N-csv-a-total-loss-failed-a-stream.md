@@ -1,6 +1,6 @@
 # A claim with a total loss was taken for a row of totals
 
-**State:** fixed. **Found by:** the review of the fixes for CSV.
+**State:** fixed, as nothing looks for totals. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the review of the fixes for CSV.
 
 **How it showed.** A stream failed at a batch in which one `Total loss` and one other claim had a rare flag, or whose last
 and largest claim was of the kind `Total`.

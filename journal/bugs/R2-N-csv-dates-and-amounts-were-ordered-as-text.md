@@ -1,6 +1,6 @@
 # Common dates and amounts were ordered as text
 
-**State:** fixed. **Found by:** the first independent check of the connectors, after a lead of the round's opening check.
+**State:** fixed for dates and amounts; other text is ordered as text. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the first independent check of the connectors, after a lead of the round's opening check.
 
 **How it showed.** `max` was wrong for Oracle's timestamps, `Mar-24`, `03/2024`, `₹900`, `900 SEK`, and amounts of which one
 was `080`. And `%Y%m%d` made dates of ids such as 10010101.

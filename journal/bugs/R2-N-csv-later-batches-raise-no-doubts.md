@@ -1,6 +1,6 @@
 # A stream's later batches raise no doubts about a type
 
-**State:** open. **Found by:** the first independent check of the connectors.
+**State:** fixed, as a stream declares its columns. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the first independent check of the connectors.
 
 **How it showed.** The first batch has the code `401.9`, so the column is `DOUBLE`. In a later one `250.1` and `250.10` are
 one group.

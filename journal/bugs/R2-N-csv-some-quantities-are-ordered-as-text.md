@@ -1,6 +1,6 @@
 # Some quantities and months were ordered as text
 
-**State:** fixed, and open for the cases under Left. **Found by:** the third independent check of the inputs and clients.
+**State:** no fault, as text is ordered as text. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the third independent check of the inputs and clients.
 
 **How it showed.** `max` took pandas' `9 days 02:00:00` for more than `10 days 01:00:00`. So it did with a ledger's `9.00 CR`, Excel's `'9` and the month `2026-9`.
 

@@ -1,6 +1,6 @@
 # Some rows of totals are still counted
 
-**State:** fixed. **Found by:** the review of the fixes for CSV.
+**State:** no fault, as every record is a row. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the review of the fixes for CSV.
 
 **How it showed.** The sum doubles if the label stands to the right of all amounts, or if a query compares another column
 with the whole label.

@@ -1,6 +1,6 @@
 # A day of whole amounts failed a stream that drops duplicates
 
-**State:** fixed. **Found by:** the review of the fixes for CSV and PostgreSQL inputs.
+**State:** fixed, as a stream declares its columns. [Other rules](../files-decided-once.md) have replaced the fix and the tests below. **Found by:** the review of the fixes for CSV and PostgreSQL inputs.
 
 **How it showed.** pandas wrote `100.0` in the first batch and `70` in the second, and `SELECT DISTINCT *` failed.
 

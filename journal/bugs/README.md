@@ -692,26 +692,26 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: After a restart beside a full disk, a status went back to version 0](R2-N-core-a-status-went-back-after-a-restart.md) | fixed |
 | [A batch in which pandas wrote `5.0` failed a stream of whole numbers](R2-N-csv-a-blank-in-a-pandas-batch-failed-a-stream.md) | fixed |
 | [A declared type changed a whole number](R2-N-csv-a-declared-type-changed-a-whole-number.md) | fixed |
-| [A filter that missed a row of totals let it be counted](R2-N-csv-a-filter-missed-the-totals.md) | fixed |
+| [A filter that missed a row of totals let it be counted](R2-N-csv-a-filter-missed-the-totals.md) | no fault, as every record is a row |
 | [A refreshing fork kept a mended column as text](R2-N-csv-a-fork-kept-a-mended-column-as-text.md) | fixed |
 | [A later batch mixed decimal signs in one column](R2-N-csv-a-later-batch-mixed-decimal-signs.md) | fixed |
-| [A placeholder among numbers or dates was never NULL](R2-N-csv-a-placeholder-was-never-null.md) | fixed, and open for the cases under Left |
+| [A placeholder among numbers or dates was never NULL](R2-N-csv-a-placeholder-was-never-null.md) | fixed; among words or codes it is no fault |
 | [A refresh turned a ratio into a division of integers](R2-N-csv-a-refresh-changed-a-division.md) | fixed |
 | [A refreshed value that the kept type cannot hold fails the run](R2-N-csv-a-refresh-that-does-not-fit-fails.md) | fixed |
-| [A row of totals that one query left out counted in another](R2-N-csv-a-total-counted-in-another-query.md) | fixed, and open for the cases under Left |
-| [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed, and open for the case under Cost |
-| [A claim with a total loss was taken for a row of totals](R2-N-csv-a-total-loss-failed-a-stream.md) | fixed |
+| [A row of totals that one query left out counted in another](R2-N-csv-a-total-counted-in-another-query.md) | no fault, as every record is a row |
+| [A claim whose kind, `Total loss`, stood after its amounts failed a stream](R2-N-csv-a-total-loss-after-its-amounts-failed-a-stream.md) | fixed, as nothing looks for totals |
+| [A claim with a total loss was taken for a row of totals](R2-N-csv-a-total-loss-failed-a-stream.md) | fixed, as nothing looks for totals |
 | [A refresh without values made a column forget that it is text](R2-N-csv-an-empty-refresh-forgot-a-type.md) | fixed |
 | [An upgrade failed a stream with decimal commas](R2-N-csv-an-upgrade-failed-a-german-stream.md) | fixed |
 | [Codes and partitions that differ by a zero were merged](R2-N-csv-codes-were-merged.md) | fixed |
-| [Common dates and amounts were ordered as text](R2-N-csv-dates-and-amounts-were-ordered-as-text.md) | fixed |
-| [A stream's later batches raise no doubts about a type](R2-N-csv-later-batches-raise-no-doubts.md) | open |
+| [Common dates and amounts were ordered as text](R2-N-csv-dates-and-amounts-were-ordered-as-text.md) | fixed for dates and amounts; other text is ordered as text |
+| [A stream's later batches raise no doubts about a type](R2-N-csv-later-batches-raise-no-doubts.md) | fixed, as a stream declares its columns |
 | [Many sound amounts were taken for codes](R2-N-csv-many-amounts-were-taken-for-codes.md) | fixed |
 | [Padded amounts with signs, and the dates of Java and JavaScript, were ordered as text](R2-N-csv-signed-amounts-were-ordered-as-text.md) | fixed |
-| [Some quantities and months were ordered as text](R2-N-csv-some-quantities-are-ordered-as-text.md) | fixed, and open for the cases under Left |
-| [Some rows of totals are still counted](R2-N-csv-some-totals-are-still-counted.md) | fixed |
-| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | fixed, and open for any row but the last |
-| [A day of whole amounts failed a stream that drops duplicates](R2-N-csv-whole-amounts-failed-a-stream.md) | fixed |
+| [Some quantities and months were ordered as text](R2-N-csv-some-quantities-are-ordered-as-text.md) | no fault, as text is ordered as text |
+| [Some rows of totals are still counted](R2-N-csv-some-totals-are-still-counted.md) | no fault, as every record is a row |
+| [A row of totals without a label was counted](R2-N-csv-totals-without-a-label-were-counted.md) | no fault, as every record is a row |
+| [A day of whole amounts failed a stream that drops duplicates](R2-N-csv-whole-amounts-failed-a-stream.md) | fixed, as a stream declares its columns |
 | [N: A copy took its own versions for the original's](R2-N-delivery-a-copy-took-its-versions-for-the-originals.md) | fixed |
 | [N: A table that a view only looked up stopped delivery](R2-N-delivery-a-looked-up-table-stopped-a-view.md) | fixed |
 | [N: A moved cluster disowned the deliveries of its finished runs](R2-N-delivery-a-moved-cluster-disowned-finished-runs.md) | fixed |

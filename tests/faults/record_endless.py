@@ -29,7 +29,7 @@ inputs:
     kafka: {{connection: bus, topic: claims, from: "{start}", every: 200ms, grace: 50ms}}
     columns: {{id: BIGINT}}
   verdicts: {{postgres: {{connection: claims, table: verdicts}}, refresh: {verdicts}}}
-  limits: {{path: edition.csv, refresh: {limits}}}
+  limits: {{path: edition.csv, columns: {{edition: BIGINT}}, refresh: {limits}}}
   rates: edition.csv
 loop: {{iterations: endless, in_flight: 2}}
 retain: {{versions: {retained}}}

@@ -19,8 +19,8 @@ from .test_pauses import lose_saved_files
 PERIOD, RETAINED, ACCOUNTS = 5, 8, 7
 WORKFLOW = """
 inputs:
-  today: days/{iteration}/
-  rates: {path: rates.csv, refresh: 5}
+  today: {path: "days/{iteration}/", columns: {account: BIGINT, cents: BIGINT}}
+  rates: {path: rates.csv, columns: {account: BIGINT, rate: BIGINT}, refresh: 5}
 loop: {iterations: endless, in_flight: 3}
 retain: {versions: 8}
 carry:
@@ -36,9 +36,9 @@ steps:
 sinks:
   charged: {from: charged, order_by: [account]}
 """
-WITH_DATABASE = WORKFLOW.replace("path: rates.csv", "postgres: {connection: claims, table: rates}").replace(
-    "order_by: [account]", "order_by: [account], postgres: {connection: claims}"
-)
+WITH_DATABASE = WORKFLOW.replace(
+    "path: rates.csv, columns: {account: BIGINT, rate: BIGINT}", "postgres: {connection: claims, table: rates}"
+).replace("order_by: [account]", "order_by: [account], postgres: {connection: claims}")
 
 
 def batch(day):
@@ -302,7 +302,7 @@ def test_an_input_that_no_longer_fits_pauses_the_run_until_it_does(tmp_path):
     [
         ("refresh: 5", "refresh: 0", "`refresh` cannot be `0`"),
         ("refresh: 5", "refresh: 5, version: 3", "never changes"),
-        ("days/{iteration}/", '{path: "days/{iteration}/", refresh: 2}', "a stream is new"),
+        ('"days/{iteration}/"', '"days/{iteration}/", refresh: 2', "a stream is new"),
         ("{versions: 8}", "{}", "has no `versions`"),
         ("endless", "forever", "or `endless`"),
     ],

@@ -7,7 +7,7 @@ from .fleet import Fleet
 ROWS = 200_000
 WORKFLOW = """
 inputs:
-  today: days/{iteration}/
+  today: {path: "days/{iteration}/", columns: {account: BIGINT}}
   rates: {path: rates.parquet, refresh: 1}
 loop: {iterations: endless}
 retain: {versions: 4}

@@ -554,7 +554,7 @@ sinks: {out: {from: copy}}
 # Its rows are those of its second version, which waits for a batch.
 GATED_COPY = """
 loop: {iterations: 2}
-inputs: {numbers: rows.parquet, gate: "{iteration}/"}
+inputs: {numbers: rows.parquet, gate: {path: "{iteration}/", columns: {batch: BIGINT}}}
 steps: {copy: "SELECT n, n * n AS square FROM numbers CROSS JOIN gate WHERE batch = 2"}
 sinks: {out: {from: copy}}
 """

@@ -187,7 +187,8 @@ def test_the_removal_of_an_inputs_only_file_is_an_error_if_its_folder_is_surely_
     """The stream shows that for the data root, and `_SUCCESS` for the batch. Iteration 1 never ends in time."""
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
     workflow.write_text(
-        'inputs: {today: "days/{iteration}/", ids: ids.parquet}\nloop: {iterations: 1}\nsinks: {total: {from: total}}\n'
+        'inputs: {today: {path: "days/{iteration}/", columns: {width: BIGINT}}, ids: ids.parquet}\n'
+        "loop: {iterations: 1}\nsinks: {total: {from: total}}\n"
         "steps:\n  few: SELECT id FROM ids, today WHERE id < width\n"
         "  total: SELECT sum(sin(a.id * b.id)) AS total FROM few a, few b\n"
     )
@@ -284,7 +285,8 @@ def test_a_failure_does_not_decide_which_contents_of_a_replaced_batch_are_read(t
     """With the batch that it first finds, iteration 2 is too long ever to be saved."""
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
     workflow.write_text(
-        'inputs: {today: "days/{iteration}/", ids: ids.parquet}\nloop: {iterations: 2}\nsinks: {total: {from: total}}\n'
+        'inputs: {today: {path: "days/{iteration}/", columns: {width: BIGINT}}, ids: ids.parquet}\n'
+        "loop: {iterations: 2}\nsinks: {total: {from: total}}\n"
         "steps:\n  few: SELECT id FROM ids, today WHERE id < width\n"
         "  total: SELECT sum(sin(a.id * b.id)) AS total FROM few a, few b\n"
     )
@@ -530,7 +532,7 @@ def test_two_machines_wait_for_a_third_also_on_the_store_that_most_had_at_submis
 def test_each_of_several_streams_is_read_as_most_machines_see_it(tmp_path):
     """Each worker has a stray file in the batches of another stream. All see the last stream alike."""
     streams, data, workflow = "abcd", tmp_path / "run/data", tmp_path / "workflow.yaml"
-    inputs = ", ".join(f'{stream}: "{stream}/{{iteration}}/"' for stream in streams)
+    inputs = ", ".join(f'{stream}: {{path: "{stream}/{{iteration}}/", columns: {{n: BIGINT}}}}' for stream in streams)
     union = " UNION ALL ".join(f"SELECT n FROM {stream}" for stream in streams)
     workflow.write_text(
         f"inputs: {{{inputs}}}\nloop: {{iterations: 8, in_flight: 4}}\nsinks: {{total: {{from: total}}}}\n"

@@ -9,7 +9,7 @@ from harness.queries import rows_of, write
 from .test_inputs import ROOT, mount, mounted_fleet
 from .test_table_copies import copy_of
 
-INPUTS = {"today": "days/{iteration}/", "t": {"path": "t/", "refresh": 1}}
+INPUTS = {"today": {"path": "days/{iteration}/", "columns": {"n": "BIGINT"}}, "t": {"path": "t/", "refresh": 1}}
 
 
 def test_a_filtered_partition_column_keeps_its_type(tmp_path):

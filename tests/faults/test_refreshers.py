@@ -8,7 +8,7 @@ from .fleet import Fleet
 from .test_standstills import submit
 
 REFRESHING = """
-inputs: {t: {path: t.csv, refresh: 2}}
+inputs: {t: {path: t.csv, refresh: 2, columns: {a: BIGINT}}}
 loop: {iterations: 1000000}
 steps: {out: SELECT a FROM t}
 sinks: {out: {from: out}}

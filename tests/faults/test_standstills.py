@@ -190,7 +190,7 @@ def test_so_does_one_that_waits_for_an_input_to_refresh(tmp_path):
     for number in range(FILES):
         (data / f"{number}.parquet").write_bytes(large_file())
     (rates := data.parent / "rates.csv").write_text("r\n7\n")
-    workflow = SUMS.replace("claims/}", "claims/, rates: {path: rates.csv, refresh: 3}}")
+    workflow = SUMS.replace("claims/}", "claims/, rates: {path: rates.csv, columns: {r: BIGINT}, refresh: 3}}")
     with room_for_one_large_run(tmp_path) as fleet:
         stuck = submit(
             fleet, workflow.replace("7)) AS cents FROM", "r)) AS cents FROM rates,") % 1_000_000, data.parent

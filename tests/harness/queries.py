@@ -1,6 +1,7 @@
 """One query over a few small files, for tests that spell out the right rows."""
 
 import json
+import re
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -46,3 +47,18 @@ def refusal(workflow, data, *options):
     done = baton("check", workflow, "--data", data, "--json", *options, check=False)
     assert done.returncode != 0, "it was accepted"
     return "\n".join(f"{it['cause']}: {it['hint']}" for it in map(json.loads, done.stdout.splitlines())) or done.stderr
+
+
+def paste(workflow, said, name="t"):
+    """Gives the input the lines that a refusal has for it."""
+    lines = re.search(r"write (`.*?[}\]]`(?: and `.*?[}\]]`)*)", said)[1][1:-1].split("` and `")
+    whole = yaml.safe_load(workflow.read_text())
+    whole["inputs"][name] |= yaml.safe_load("\n".join(lines))
+    workflow.write_text(yaml.safe_dump(whole))
+
+
+def mended(cluster, workflow, data):
+    """Why the workflow is refused, and its rows once that message's lines are pasted."""
+    said = refusal(workflow, data)
+    paste(workflow, said)
+    return said, rows(cluster, workflow, data)

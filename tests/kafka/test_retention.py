@@ -11,7 +11,8 @@ def test_a_fork_from_the_oldest_version_has_its_parents_cuts_across_refreshes(cl
     topic.start = now_ms()
     topic.send(*[(at % 3, at) for at in range(0, 60_000, 70)])
     (topic.folder / "rates.csv").write_text("rate\n1\n")
-    text = topic.workflow("endless").read_text().replace("inputs:", "inputs:\n  rates: {path: rates.csv, refresh: 7}")
+    rates = "rates: {path: rates.csv, columns: {rate: BIGINT}, refresh: 7}"
+    text = topic.workflow("endless").read_text().replace("inputs:", f"inputs:\n  {rates}")
     text = text.replace("SELECT id, total FROM live", "SELECT id, total * rate AS total FROM rates CROSS JOIN live")
     run = cluster.submit(topic.write(text + "retain: {versions: 20}"), topic.folder)
     cluster.wait_for_status(run, "versions to go", lambda it: it["oldest_version"] > 1)

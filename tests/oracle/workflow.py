@@ -31,7 +31,7 @@ class Workflow:
         needs = {name: steps.keys() & names_read(sql) for name, sql in steps.items()}
         return Workflow(
             params=params,
-            inputs=file.get("inputs", {}),
+            inputs={name: it["path"] if isinstance(it, dict) else it for name, it in file.get("inputs", {}).items()},
             iterations=loop["iterations"],
             in_flight=loop.get("in_flight", 1),
             until=translate(loop["until"], params) if "until" in loop else None,

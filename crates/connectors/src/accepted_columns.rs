@@ -36,8 +36,9 @@ impl Snapshot {
         positions.iter().copied().ne(0..self.schema.fields().len()).then_some(positions)
     }
 
-    /// The names of the columns that queries see.
+    /// The names of the columns that queries see and may read.
     pub fn visible_columns(&self) -> BTreeSet<String> {
-        self.accepted_columns().into_iter().filter(|name| self.schema.fields().find(name).is_some()).collect()
+        let is_there = |name: &String| self.schema.fields().find(name).is_some() && !self.is_refused(name);
+        self.accepted_columns().into_iter().filter(is_there).collect()
     }
 }

@@ -65,6 +65,14 @@ pub enum InputError {
         /// The first difference.
         difference: String,
     },
+    /// A file that has had no survey cannot be read as its input says.
+    #[error("{message}")]
+    Misfit {
+        /// The file.
+        path: String,
+        /// It names the file, the cell and the options to give.
+        message: String,
+    },
     /// An object store refused. In mid-run that counts as transient: credentials expire, and are replaced.
     #[error("cannot read `{path}`: {cause}")]
     Denied {
@@ -118,6 +126,7 @@ impl InputError {
         match self {
             Self::Path { path, .. } | Self::Unsupported { path, .. } => format!("`{path}` cannot be used as an input"),
             Self::Damaged { path, .. } => format!("`{path}` is damaged"),
+            Self::Misfit { path, .. } => format!("`{path}` has a value that does not fit its column"),
             Self::Columns { path, .. } => format!("`{path}` has other columns than the rest of its input"),
             Self::TooCostly { .. }
             | Self::Shadowed { .. }

@@ -1,17 +1,39 @@
 //! How an input's columns are found in its files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 /// By default every file has each column, under its own name. It may have others too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnMapping {
-    /// The columns that are NULL in a file that lacks them. Some file did at submission.
+    /// The columns that some file lacked at submission.
     pub(crate) optional: BTreeSet<String>,
     /// For each column of a table with a log, what its files call it. They may lack any, or have it in a narrower type.
     #[serde(default)]
     pub(crate) stored: Option<Vec<StoredColumn>>,
+    /// By column, why it cannot be read. No workflow that reads it is accepted. Where it would only break a tie, it is NULL.
+    #[serde(default)]
+    pub objections: BTreeMap<String, Vec<crate::Objection>>,
+    /// By column, the one format that all of its dates fit, if that is neither ISO's nor the input's own.
+    #[serde(default)]
+    pub(crate) date_formats: BTreeMap<String, String>,
+}
+
+impl ColumnMapping {
+    /// A column keeps the first of each kind.
+    pub(crate) fn object(&mut self, column: &str, objection: crate::Objection) {
+        let known = self.objections.entry(column.into()).or_default();
+        if known.iter().all(|it| it.ground != objection.ground) {
+            known.push(objection);
+        }
+    }
+
+    pub(crate) fn withdraw(&mut self, column: &str, is_met: impl Fn(crate::Ground) -> bool) {
+        let mut known = self.objections.remove(column).unwrap_or_default();
+        known.retain(|it| !is_met(it.ground));
+        self.objections.extend((!known.is_empty()).then(|| (column.into(), known)));
+    }
 }
 
 /// What a table's files call a column, or a child of one. That stays the same when it is renamed.

@@ -32,6 +32,7 @@ impl Probe {
         let (path, offset) = match error {
             InputError::Damaged { .. }
             | InputError::Columns { .. }
+            | InputError::Misfit { .. }
             | InputError::Unsupported { .. }
             | InputError::TooCostly { .. }
             | InputError::Shadowed { .. }

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc};
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use baton_digest::{Digest, Digester};
-use baton_types::{Bounds, ColumnBounds, CsvOptions, DeclaredColumn, Doubt, Pruned, map_leaves};
+use baton_types::{Bounds, ColumnBounds, CsvOptions, DeclaredColumn, Pruned, map_leaves};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,7 +26,7 @@ const MOST_PREVIEWED_FILES: usize = 256;
 const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
 /// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, unless a submission
-/// finds that it may have a value of a row. Its doubts quote values only until the workflow has been checked.
+/// finds that it may have a value of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Its manifest: its files, by name, with those that are pruned.
@@ -62,13 +62,7 @@ pub struct Snapshot {
     /// For each column, a digest of its own bytes. It is the same whichever other columns are pinned. The list is empty
     /// if the format does not store columns apart.
     pub column_fingerprints: Vec<u128>,
-    /// The columns whose inferred types may not be those that are meant.
-    #[serde(default)]
-    pub doubts: Vec<Doubt>,
-    /// Unset if it was pinned in disk format 8. See [`InputSpec::is_literal`].
-    #[serde(default)]
-    pub knows_writers: bool,
-    /// Its metadata has the [`Self::decimal_signs`], the [`Self::habits`], the [`Self::noted_columns`] and what is [`Self::shadowed`].
+    /// Its metadata has the [`Self::noted_columns`] and what is [`Self::shadowed`].
     #[serde(with = "as_flatbuffer")]
     pub(crate) schema: SchemaRef,
     /// How its columns are found in its files.
@@ -125,9 +119,9 @@ impl Snapshot {
         first.into_iter().flat_map(|file| file.part.partition_columns()).filter_map(typed).collect()
     }
 
-    /// Whether some of its files do not store the column.
-    pub fn is_optional(&self, column: &str) -> bool {
-        self.mapping.optional.contains(column)
+    /// Whether there is an [objection](ColumnMapping::objections) to reading the column.
+    pub fn is_refused(&self, column: &str) -> bool {
+        self.mapping.objections.contains_key(column)
     }
 
     /// Puts its affinity in the place of its fingerprints.
@@ -155,7 +149,8 @@ impl Snapshot {
         // change within a version.
         let table = self.table.as_ref().map(|table| {
             let columns = self.schema.fields().iter().map(|field| (field.name(), field.data_type().to_string()));
-            serde_json::json!([table.id, table.version, Vec::from_iter(columns), *self.mapping]).to_string()
+            let mapping = serde_json::json!({"optional": self.mapping.optional, "stored": self.mapping.stored});
+            serde_json::json!([table.id, table.version, Vec::from_iter(columns), mapping]).to_string()
         });
         let topic = self.topic.as_ref().map(|topic| serde_json::json!(topic).to_string());
         Digest::of_parts([shown_digest(root, files).to_string(), table.or(topic).unwrap_or_default()])
@@ -314,20 +309,31 @@ pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snap
         return Err(InputError::path(&spec.path, "has no CSV file; remove `csv`"));
     }
     format::declare(&mut survey, spec)?;
+    survey.mapping.hold_to(spec, &survey.schema, &files);
     Ok(assemble(root, spec, files, survey))
 }
 
 pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: Survey) -> Snapshot {
-    let Survey { schema, rows, variety, ranges, sorted_columns, doubts, mapping, table, model, .. } = survey;
-    // What no file gives a type is text, which any later value of a CSV stream fits.
+    let Survey { schema, rows, variety, ranges, sorted_columns, mapping, table, model, .. } = survey;
+    // What no file gives a type is text.
     let mut or_text = |leaf: &DataType| Ok::<_, Infallible>(if leaf.is_null() { DataType::Utf8 } else { leaf.clone() });
     let typed = |field: &Arc<Field>| {
         let Ok(data_type) = map_leaves(field.data_type(), &mut or_text);
         field.as_ref().clone().with_data_type(data_type)
     };
     let schema = Arc::new(Schema::new(schema.fields().iter().map(typed).collect::<Vec<_>>()));
-    let InputSpec { path, columns, csv, version: _, service: _, is_model: _, is_literal: _, filter: _, accepted: _ } =
-        spec;
+    let InputSpec {
+        path,
+        columns,
+        csv,
+        optional: _,
+        is_refreshed: _,
+        unread: _,
+        version: _,
+        service: _,
+        is_model: _,
+        filter: _,
+    } = spec;
     let (stream, table_id) = (path.contains(ITERATION).then_some(path), table.as_ref().map(|table| &table.id));
     let lineage = fingerprint((root, stream, columns, csv, &schema, &mapping, table_id));
     Snapshot {
@@ -343,15 +349,7 @@ pub(crate) fn assemble(root: &str, spec: &InputSpec, files: Vec<File>, survey: S
         affinity: fingerprint((lineage, path.trim_end_matches('/'))),
         fingerprint: 0,
         column_fingerprints: Vec::new(),
-        doubts,
-        knows_writers: true,
-        schema: format::kept::with_notes(
-            schema.fields().to_vec(),
-            &survey.decimal_signs,
-            &survey.habits,
-            &survey.shadowed,
-            survey.progress,
-        ),
+        schema: format::kept::with_notes(schema.fields().to_vec(), &survey.shadowed, survey.progress),
         mapping: mapping.into(),
         table,
         model,

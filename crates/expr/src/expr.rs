@@ -113,6 +113,8 @@ pub struct ScopeColumn {
     /// Set if the plan has computed this expression of the other columns ahead. Such a column has no name. A predicate
     /// reads it wherever it has that very expression.
     pub stands_for: Option<Expr>,
+    /// Whether it comes from an input's column that cannot be read. No predicate may name it.
+    pub is_refused: bool,
 }
 
 /// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
@@ -135,12 +137,18 @@ pub trait PredicateParser: Debug + Send + Sync {
 impl ScopeColumn {
     /// A column of a query's `FROM`.
     pub fn new(table: Option<String>, name: String, data_type: DataType) -> Self {
-        Self { table, name, data_type, stands_for: None }
+        Self { table, name, data_type, stands_for: None, is_refused: false }
     }
 
     /// The value of a fixed part of some predicates.
     pub fn standing_for(part: Expr) -> Self {
-        Self { table: None, name: String::new(), data_type: part.data_type.clone(), stands_for: Some(part) }
+        Self {
+            table: None,
+            name: String::new(),
+            data_type: part.data_type.clone(),
+            stands_for: Some(part),
+            is_refused: false,
+        }
     }
 }
 

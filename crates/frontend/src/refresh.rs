@@ -217,7 +217,11 @@ fn check_types(
     may_widen: bool,
 ) -> Result<(), Refusal> {
     let (before, after) = (old.schema(), new.schema());
-    for field in before.fields().iter().filter(|it| !unread.contains(it.name()) && !old.lacks_type(it.name())) {
+    for field in before
+        .fields()
+        .iter()
+        .filter(|it| !unread.contains(it.name()) && !old.is_refused(it.name()) && !new.is_refused(it.name()))
+    {
         let (name, was) = (field.name(), field.data_type());
         let fits = |is: &DataType| is == was || (may_widen && has_more_places(is, was));
         if let Some(is) = after.field_with_name(name).ok().map(|it| it.data_type()).filter(|is| !fits(is)) {
@@ -255,11 +259,6 @@ fn types_made_text(graph: &Graph) -> Vec<DataType> {
 fn without_data(Diagnostic { line, cause, .. }: &Diagnostic) -> String {
     match cause.split_once(": ").filter(|(origin, _)| origin.starts_with("input `") || origin.starts_with("model `")) {
         Some((input, _)) => format!("{input} cannot be read. `baton check` says why, if it has a worker's variables"),
-        // A new run would give that column another type, so a check finds nothing.
-        None if cause.contains("seems to hold numbers") => format!(
-            "with the inputs as they are now, the workflow is in error on line {line}: it compares a column of texts \
-             that seems to hold numbers. `baton check` says why, or else fork the run with `--refresh`"
-        ),
         None => {
             format!("with the inputs as they are now, the workflow is in error on line {line}. `baton check` says why")
         }

@@ -35,7 +35,7 @@ mod switches;
 
 use std::sync::Arc;
 
-use baton_plan::{Columns, Graph, Plan, Replan, Sizing, Strategy, fingerprint_tables};
+use baton_plan::{Columns, Graph, Plan, Relation, Replan, Sizing, Strategy, fingerprint_tables};
 pub use replan::{Improvement, Replanning, replan};
 use rules::Rewritten;
 pub use switches::{DisabledRules, optional_rules};
@@ -61,6 +61,19 @@ pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
 /// only these does a scan read.
 pub fn readable_columns(graph: &Graph) -> Vec<Columns> {
     analysis::Needs::of(graph).of_inputs(graph)
+}
+
+/// The same, without those that could only break a tie, or be named by a rule that is not in the workflow's text.
+pub fn used_columns(graph: &Graph) -> Vec<Columns> {
+    let mut bare = rewrite::rule_columns::keep_named_columns(graph.clone());
+    for node in &mut bare.nodes {
+        match &mut node.relation {
+            Relation::Window(_, window) => window.tie_breakers.clear(),
+            Relation::Top(_, top) => top.order_by.truncate(top.written_keys),
+            _ => {}
+        }
+    }
+    readable_columns(&bare)
 }
 
 /// For each input, what is to replace its `ranges`: as little of them as will do for the conditions of this workflow.

@@ -1,7 +1,7 @@
 # A stream into two carried tables: a day that is applied twice, or lost, changes every later row.
 name: history
 inputs:
-  today: days/{iteration}/
+  today: {path: "days/{iteration}/", columns: {account: BIGINT, region: VARCHAR, kind: VARCHAR, amount: BIGINT}}
   accounts: accounts.csv
 loop: {iterations: 36, in_flight: 2}
 state:

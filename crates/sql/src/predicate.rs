@@ -123,6 +123,11 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     // DataFusion sees only the columns that are named, so a wide `FROM` costs nothing.
     let mut names = Names { scope, named: BTreeSet::new() };
     syntax.visit(&mut names).break_value().map_or(Ok(()), Err)?;
+    if let Some(refused) = names.named.iter().map(|&id| &scope[id]).find(|column| column.is_refused) {
+        let cause =
+            format!("`{}` cannot be read until its input says how, under `columns` or `optional`", refused.name);
+        return Err(SqlError::new(cause, "select it in a sink, and `baton check` gives the lines to paste"));
+    }
     let column = |&id: &usize| Column {
         id,
         name: name_of(&scope[id]).into(),

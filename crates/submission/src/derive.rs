@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use baton_connectors::{InputSpec, Snapshot};
 use baton_inputs::{DataRoot, Origin, Surveyed, survey_input};
 use baton_protocol::{Version, access::Sources, params::Params, view::Refusal};
 use baton_sql::InputPath;
@@ -38,10 +39,9 @@ impl Basis<'_> {
             let names = Vec::from_iter(paths.iter().map(|input| input.name.as_str())).join(", ");
             return Err(Refusal::Invalid(format!("there is no input `{name:.128}` to refresh; there are: {names}")));
         }
-        let is_kept = |old: &&InputPath| {
-            paths.iter().any(|new| (&new.name, &new.spec, new.refresh) == (&old.name, &old.spec, old.refresh))
-        };
-        if let Some(InputPath { name, .. }) = old.iter().find(|old| !is_kept(old) && !self.refresh.contains(&old.name))
+        let is_kept = |at: usize| paths.iter().any(|new| keeps(new, &old[at], &self.parent.definition.inputs[at]));
+        if let Some(InputPath { name, .. }) =
+            (0..old.len()).find(|&at| !is_kept(at) && !self.refresh.contains(&old[at].name)).map(|at| &old[at])
         {
             return Err(Refusal::Invalid(format!(
                 "a fork keeps its parent's input `{name}` as it was written; to change it, add `--refresh {name}`"
@@ -54,7 +54,7 @@ impl Basis<'_> {
                 // A stream's later batches can be read anew although the first, which only gives the columns, is gone.
                 let is_gone = self.base > 0
                     && new.spec.path.contains("{iteration}")
-                    && position.is_some_and(|position| is_kept(&&old[position]))
+                    && position.is_some_and(is_kept)
                     && survey_input(root, &new.spec).await.is_err_and(|error| !error.is_transient());
                 position = position.filter(|_| is_gone);
             }
@@ -69,14 +69,14 @@ impl Basis<'_> {
     }
 
     /// The parent's input at this position, in place of a new survey. It is pruned anew.
-    pub(crate) fn surveyed(&self, position: usize) -> Surveyed {
+    pub(crate) fn surveyed(&self, position: usize, spec: &InputSpec) -> Surveyed {
         let (input, mut snapshot) = (&self.parent.inputs[position], self.parent.definition.inputs[position].clone());
         snapshot.files = [&input.files[..], &input.pruned].concat();
         snapshot.captured = input.captured.clone();
         let mut scope = input.scope.clone();
         // A first batch that only gives the columns may be long gone.
         scope.omitted.retain(|_| self.base == 0 || !input.is_stream());
-        (snapshot, scope, Origin::Inherited)
+        (snapshot.redeclared(spec), scope, Origin::Inherited)
     }
 
     /// Widens the `reaches` of the workflow with this `summary` to the parent's, where pruning anew could only fail: it looks at
@@ -137,4 +137,21 @@ impl Basis<'_> {
             derived.demand.workers = demand.workers;
         }
     }
+}
+
+/// Whether the `new` input can take over the snapshot of the `old`. It may add to `columns` and `optional`, and a stream
+/// may say how its dates and numbers are written.
+fn keeps(new: &InputPath, old: &InputPath, snapshot: &Snapshot) -> bool {
+    let (mut added, spec) = (old.spec.clone(), &new.spec);
+    if spec.service.is_none() && added.columns.iter().all(|it| spec.columns.contains(it)) && snapshot.takes(spec) {
+        added.columns.clone_from(&spec.columns);
+    }
+    if added.optional.iter().all(|it| spec.optional.contains(it)) {
+        added.optional.clone_from(&spec.optional);
+    }
+    if new.is_stream {
+        added.csv.date_format = added.csv.date_format.or(spec.csv.date_format.clone());
+        added.csv.decimal = added.csv.decimal.or(spec.csv.decimal);
+    }
+    (&new.name, spec, new.refresh) == (&old.name, &added, old.refresh)
 }

@@ -12,6 +12,7 @@
 //! | `dry_run/` | compiling and planning in a child process with limits |
 //! | `pinning`, `reach`, `filters/` | pinning no more of the inputs than the workflow can read; the filters by which they are pruned |
 //! | `edition` | which runs this release computes |
+//! | `objections` | whether it reads a column that its input cannot give |
 //! | `used_columns` | which columns a refreshed input must not lose |
 //! | `plans` | the graphs and plans that this worker has made lately |
 //! | `demand`, `sweep_width` | how many workers and how much memory a run is taken to need |
@@ -26,6 +27,7 @@ mod edition;
 mod filters;
 mod given_state;
 mod kept_types;
+mod objections;
 mod outline;
 mod pinning;
 mod plans;
@@ -37,7 +39,6 @@ mod sources;
 mod submission;
 mod sweep_width;
 mod text_uses;
-mod totals;
 mod tuning;
 mod used_columns;
 mod values;

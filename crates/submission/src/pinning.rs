@@ -15,7 +15,7 @@ use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::{
-    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_checked, reach::Reach, sources::Cleared,
+    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sources::Cleared,
 };
 
 const INPUTS_AT_ONCE: usize = 8;
@@ -92,7 +92,7 @@ impl Pinning<'_> {
         summary: Summary,
         cleared: &mut Cleared,
     ) -> Result<Summary, Refusal> {
-        let (checked, mut pins) = (as_checked(definition), Vec::new());
+        let (checked, mut pins) = (as_compiled(definition), Vec::new());
         for (position, (input, (scope, origin))) in inputs.iter_mut().zip(scopes).enumerate() {
             let mut snapshot = definition.inputs[position].clone();
             snapshot.files = take(&mut input.files);
@@ -102,22 +102,13 @@ impl Pinning<'_> {
             let mut spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
             // Another machine may survey it anew, and must prune it by the types that the filter was made for.
             let kept = self.earlier[position].map(|_| snapshot.partition_types(&spec)).unwrap_or_default();
-            let doubts = Vec::from_iter(
-                snapshot.doubts.iter().filter(|it| kept.iter().any(|kept| kept.name == it.column)).cloned(),
-            );
             spec.columns.extend(kept);
             let pin = pin_input(self.root, spec, unread, (snapshot, scope, origin));
-            let follow = move |(mut pinned, scope): (Snapshot, _)| {
-                // A declaration drops them.
-                let dropped = Vec::from_iter(
-                    doubts.into_iter().filter(|it| !pinned.doubts.iter().any(|own| own.column == it.column)),
-                );
-                pinned.doubts.extend(dropped);
-                Ok((pinned.following(self.earlier[position], &path.spec)?, scope))
-            };
-            pins.push(async move {
-                pin.await.and_then(follow).map_err(|error| refusal(path, &error, origin, self.root.name))
-            });
+            let follow =
+                move |(pinned, scope): (Snapshot, _)| (pinned.following(self.earlier[position], &path.spec), scope);
+            pins.push(
+                async move { pin.await.map(follow).map_err(|error| refusal(path, &error, origin, self.root.name)) },
+            );
         }
         let (mut pins, mut room) =
             (stream::iter(pins).buffered(INPUTS_AT_ONCE).enumerate(), Room::new(self.table_bytes));
@@ -133,7 +124,7 @@ impl Pinning<'_> {
         }
         drop(pins);
         // A dry run vouches only for plans that are made from the same facts.
-        if as_checked(definition).inputs == checked.inputs {
+        if as_compiled(definition).inputs == checked.inputs {
             return Ok(summary);
         }
         let second = self.plans.check(self.root.turn, definition, || ()).await?;

@@ -155,7 +155,7 @@ impl Plans {
         definition: &Definition,
         may_compile: impl FnOnce(),
     ) -> Result<Summary, Refusal> {
-        let check = self.compiled.get(key_of(&as_checked(definition)));
+        let check = self.compiled.get(key_of(&as_compiled(definition)));
         let dry_run = || {
             let (check, definition) = (check.clone(), without_contents(definition));
             let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
@@ -261,27 +261,12 @@ impl Plans {
     }
 }
 
-/// A graph does not depend on the ranges or on what doubts quote, which are others after the dry run than before it.
+/// A graph does not depend on the ranges, which are others after the dry run than before it.
 /// A summary that is found by this may have the ranges of earlier files, which only choose among plans.
 pub(crate) fn as_compiled(definition: &Definition) -> Definition {
     let mut definition = without_contents(definition);
     definition.inputs.iter_mut().for_each(|input| input.ranges.clear());
-    definition.drop_quotes();
     definition
-}
-
-/// Whether a dry run passes also depends on the rows of totals that doubts quote.
-pub(crate) fn as_checked(definition: &Definition) -> Definition {
-    let mut checked = as_compiled(definition);
-    let doubts = checked
-        .inputs
-        .iter_mut()
-        .zip(&definition.inputs)
-        .flat_map(|(it, whole)| it.doubts.iter_mut().zip(&whole.doubts));
-    doubts
-        .filter(|(it, _)| it.suspicion == baton_types::Suspicion::Totals)
-        .for_each(|(it, whole)| it.clone_from(whole));
-    checked
 }
 
 /// A dry run comes before the contents are pinned. What it says about tables and placement thus stays as files are added.

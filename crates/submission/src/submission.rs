@@ -20,7 +20,7 @@ use baton_protocol::{
 };
 use baton_sandbox::Supervisor;
 use baton_sql::{InputFacts, InputPath, Workflow};
-use baton_types::{Service, TotalsRow, TotalsTest};
+use baton_types::Service;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -210,11 +210,6 @@ impl Definition {
     /// No value of a row may reach the catalog, and only those ranges that plans need.
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
-        self.drop_quotes();
-    }
-
-    pub(crate) fn drop_quotes(&mut self) {
-        self.inputs.iter_mut().flat_map(|input| &mut input.doubts).for_each(|doubt| doubt.quoted = None);
     }
 
     /// The key of whatever is made from it.
@@ -258,31 +253,13 @@ impl Definition {
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
 
-    /// Lets the readers of streams ask whether a later batch's totals would be counted. A scratch run only looks at
-    /// batches that its parent has been through.
-    fn watch_totals(&self, graph: &mut Graph) {
-        if !graph.inputs.iter().any(|input| input.is_stream) {
-            return;
-        }
-        let (written, digest, is_scratch) = (Arc::new(graph.clone()), self.digest(), self.queries.is_some());
-        for (at, input) in graph.inputs.iter_mut().enumerate().filter(|(_, input)| input.is_stream) {
-            let (graph, labelled) = (written.clone(), self.labelled_columns());
-            let is_counted =
-                Arc::new(move |row: &TotalsRow| !is_scratch && crate::totals::is_counted(&graph, &labelled, at, row));
-            Arc::make_mut(&mut input.spec).accepted.totals = Some(TotalsTest { key: (digest.0, at), is_counted });
-        }
-    }
-
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));
         let mut graph =
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
-        self.watch_totals(&mut graph);
+        crate::objections::leave_out(&mut graph, &self.inputs);
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
-            let spec = Arc::make_mut(&mut input.spec);
-            (spec.is_literal, spec.accepted.signs) = (!pinned.knows_writers, pinned.decimal_signs());
-            spec.accepted.habits = if input.is_stream { pinned.habits() } else { Default::default() };
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }
         filters::drop_redundant(&mut graph, &Vec::from_iter(self.inputs.iter().map(|input| &input.partition_bounds)));
@@ -343,13 +320,14 @@ impl Submission {
             captor.announce(&input.spec, parent.and_then(|parent| parent.inputs.get(at)));
         }
         let groups = Groups::Known(captor.clearance().groups.as_deref().map(Vec::from));
-        let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?));
+        let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?, &paths[position].spec));
         let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
         // A fork is a new run, so what it reads anew gets the types that it has today.
         let parent = parent.filter(|_| basis.as_ref().is_some_and(|basis| basis.kept_types.is_none()));
         let earlier =
             Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| inherited[at].is_none())));
-        let pins = pins.into_iter().enumerate().map(|(at, pin)| pin?.following(earlier[at], &paths[at].spec)).collect();
+        let pins =
+            pins.into_iter().enumerate().map(|(at, pin)| Ok(pin?.following(earlier[at], &paths[at].spec))).collect();
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;

@@ -1,6 +1,6 @@
 //! What a workflow file says of an input, on its way to the code that reads the files.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
@@ -20,30 +20,14 @@ pub struct InputSpec {
     pub columns: Vec<DeclaredColumn>,
     /// How its CSV files are written.
     pub csv: CsvOptions,
-    /// For a run that was stored in disk format 8, whose saved versions must stay reproducible. It takes files literally:
-    /// commas divide fields, spaces after them count, a row of commas is a row, no date is in a legacy calendar, and
-    /// the least timestamp is no NULL.
-    pub is_literal: bool,
+    /// The columns that are NULL in a file that lacks them.
+    pub optional: Vec<String>,
+    /// Whether it is pinned anew as its run goes on.
+    pub is_refreshed: bool,
     /// What it is pruned by. That is set only while it is being pinned, once the workflow has been compiled.
     pub filter: crate::Filter,
-    /// Of a stream. Each worker sets it as it compiles the workflow, so it is in no message.
-    #[serde(skip)]
-    pub accepted: Accepted,
-}
-
-/// What a run was accepted with, and its stream's later CSV files are held to.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Accepted {
-    /// By column, what the first batch shows of its decimal sign.
-    pub signs: BTreeMap<String, u8>,
-    /// Whether the first batch was pinned without a record of its signs.
-    pub lacks_signs: bool,
-    /// By column, what else the first batch shows.
-    pub habits: BTreeMap<String, crate::Habit>,
-    /// By column, the first comparison in the workflow that a later batch could put in doubt.
-    pub compared: BTreeMap<String, crate::Comparison>,
-    /// Without it, any row of totals would be counted.
-    pub totals: Option<crate::TotalsTest>,
+    /// Of a stream, the columns that no plan reads, which its later batches need not have. That is set as it is compiled.
+    pub unread: BTreeSet<String>,
 }
 
 /// A table that is found by its name.
@@ -154,6 +138,10 @@ pub struct CsvOptions {
     pub nulls: Vec<String>,
     /// How many lines come before the header.
     pub skip: u64,
+    /// How many lines come after the last row.
+    pub skip_last: u64,
+    /// The columns' names, if its files have no header.
+    pub names: Vec<String>,
 }
 
 impl InputSpec {
@@ -172,13 +160,23 @@ impl InputSpec {
         let exact = self.columns.iter().find(|it| it.name == column);
         exact.or_else(|| self.columns.iter().find(|it| it.names(column))).map(|it| &it.data_type)
     }
+
+    /// Whether a file may lack the column.
+    pub fn is_optional(&self, column: &str) -> bool {
+        self.optional.iter().any(|name| stands_for(name, column))
+    }
 }
 
 impl DeclaredColumn {
     /// Whether it may stand for this column.
     pub fn names(&self, column: &str) -> bool {
-        self.name == column || self.name == column.to_ascii_lowercase()
+        stands_for(&self.name, column)
     }
+}
+
+/// Whether a `name` under an input's `columns` or `optional` may stand for this column.
+pub fn stands_for(name: &str, column: &str) -> bool {
+    name == column || (name.eq_ignore_ascii_case(column) && !name.bytes().any(|byte| byte.is_ascii_uppercase()))
 }
 
 impl From<&str> for InputSpec {

@@ -5,7 +5,6 @@
 //! compile until someone has decided what becomes of it. Parquet's own types are matched in the same way where files
 //! are read, in `baton-connectors`, and a database's where it is written, in `baton-delivery`.
 
-mod doubt;
 mod file;
 mod filter;
 mod from_floats;
@@ -23,11 +22,10 @@ mod unlike_text;
 mod zone;
 mod zoned;
 
-pub use doubt::{Comparison, Doubt, Habit, Suspicion, TotalsRow, TotalsTest, may_be_spelling, odd_row};
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
 pub use from_floats::{floats_to_exact, is_float_to_exact};
-pub use input::{Accepted, ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic};
+pub use input::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic, stands_for};
 pub use interval_texts::{interval_text, is_text_to_interval, read_interval, texts_to_intervals};
 pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};

@@ -1,7 +1,7 @@
 # A stream of CSV batches. The second has only _SUCCESS.
 name: csv_stream
 inputs:
-  arrivals: in/{iteration}/
+  arrivals: {path: "in/{iteration}/", columns: {cents: BIGINT}}
 loop:
   iterations: 3
 steps:

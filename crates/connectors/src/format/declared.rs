@@ -8,18 +8,30 @@ use arrow::{
     datatypes::{DataType, Field, FieldRef, Float64Type, Schema},
     error::ArrowError,
 };
-use baton_types::Suspicion;
+use baton_types::stands_for;
 
 use super::csv::parse_texts;
 use crate::{InputError, InputSpec, error::Result, source::Survey};
 
 /// Gives the columns of a whole input their declared types.
 pub(crate) fn declare(survey: &mut Survey, spec: &InputSpec) -> Result<()> {
-    let fields = survey.schema.fields();
-    if let Some(unknown) = spec.columns.iter().find(|it| !fields.iter().any(|field| it.names(field.name()))) {
+    let mut fields = survey.schema.fields().to_vec();
+    for declared in spec.columns.iter().filter(|it| spec.is_optional(&it.name) && survey.mapping.stored.is_none()) {
+        if !fields.iter().any(|field| declared.names(field.name())) {
+            fields.push(Field::new(&declared.name, declared.data_type.clone(), true).into());
+            survey.variety.resize(fields.len(), None);
+            survey.ranges.resize(fields.len(), None);
+        }
+    }
+    let declared = spec.columns.iter().map(|it| (&it.name, "`columns` declares"));
+    let mut named =
+        declared.chain(spec.optional.iter().map(|name| (name, "`optional` lists without a type under `columns`")));
+    if let Some((name, key)) = named.find(|(name, _)| !fields.iter().any(|field| stands_for(name, field.name()))) {
         let known = Vec::from_iter(fields.iter().take(20).map(|field| format!("`{:.60}`", field.name()))).join(", ");
-        let problem = format!("has no column `{}`, which `columns` declares; it has {known}", unknown.name);
-        return Err(InputError::unsupported(&spec.path, problem));
+        return Err(InputError::unsupported(
+            &spec.path,
+            format!("has no column `{name}`, which {key}; it has {known}"),
+        ));
     }
     for (position, field) in fields.iter().enumerate() {
         // These tell of the stored values.
@@ -28,8 +40,7 @@ pub(crate) fn declare(survey: &mut Survey, spec: &InputSpec) -> Result<()> {
             survey.sorted_columns.retain(|&sorted| sorted != position);
         }
     }
-    survey.doubts.retain(|doubt| spec.declared(&doubt.column).is_none() || doubt.suspicion == Suspicion::Totals);
-    survey.schema = as_declared(&spec.path, &survey.schema, spec)?;
+    survey.schema = as_declared(&spec.path, &Schema::new(fields), spec)?;
     Ok(())
 }
 

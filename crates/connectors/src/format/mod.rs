@@ -8,19 +8,17 @@ pub(crate) mod kept;
 pub(crate) mod parquet;
 pub(crate) mod sandboxed;
 mod survey;
+mod widening;
 
 use std::sync::Arc;
 
 pub(crate) use self::survey::Opener;
 pub(crate) use self::{
-    columns::{batch, check_spelling},
-    csv::{TextColumn, parse_text, survey_texts},
+    columns::{batch, other_spelling},
+    csv::{TextColumn, misfit_of_text, parse_text, survey_texts},
     declared::declare,
 };
-pub use self::{
-    csv::{csv_cells, totals_row},
-    sandboxed::DECODE_TASK,
-};
+pub use self::{csv::csv_cells, sandboxed::DECODE_TASK};
 use self::{sandboxed::Sandboxed, survey::survey_each};
 use crate::{
     File, InputError, InputSpec,

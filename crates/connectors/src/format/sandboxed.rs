@@ -191,7 +191,7 @@ fn serve(request: Vec<u8>) -> Vec<u8> {
             let mut files = [*file];
             let Survey { schema, rows, .. } = format.survey(&Opener::Sandbox(open), &spec, &mut files)?;
             let [File { layout, .. }] = files;
-            Ok(FileSurvey { schema: schema.into(), rows, layout })
+            Ok(FileSurvey { schema: schema.into(), rows, layout, unsupported: Vec::new() })
         })),
         Work::Decode { schema, columns, mapping, batch_rows, part, skip } => {
             let rows = guarded(&path, || {

@@ -2,15 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use super::columns::{Union, check_type, completed, names};
+use super::{
+    columns::{Union, names},
+    widening::common_type,
+};
 use crate::{
-    File, InputError,
+    ColumnMapping, File, InputError,
     error::Result,
     file::{Layout, Selection, fingerprint},
-    metadata_cache, parallel,
+    metadata_cache,
+    objection::{Objection, Remedy},
+    parallel,
     snapshot::as_flatbuffer,
     source::Survey,
     store::{OpenFile, REQUESTS_AT_ONCE, Store},
@@ -74,9 +79,11 @@ pub(super) struct FileSurvey {
     pub schema: SchemaRef,
     pub rows: u64,
     pub layout: Layout,
+    /// The columns of types that no plan has, each with what is said of it.
+    pub unsupported: Vec<(String, String)>,
 }
 
-/// Surveys each file by itself, and refuses files whose types disagree. For `grain`, see [`Opener::map`].
+/// Surveys each file by itself, and finds the type that holds each column's values in all. For `grain`, see [`Opener::map`].
 pub(super) fn survey_each(
     opener: &Opener,
     files: &mut [File],
@@ -101,25 +108,41 @@ pub(super) fn survey_each(
             let survey = survey?;
             (file.layout, file.part.rows, is_any_sound) = (survey.layout, Some(survey.rows), true);
             rows = rows.saturating_add(survey.rows);
-            if common != *survey.schema {
-                let order = union.add(&file.path, &names(&survey.schema))?;
-                common = merge(&file.path, &common, &survey.schema, &order)?;
+            for (column, message) in survey.unsupported {
+                union.mapping.object(&column, Objection::unreadable(message, Remedy::default()));
+            }
+            if common == *survey.schema {
+                union.add_alike(&file.path, survey.rows > 0);
+            } else {
+                let order = union.add(&file.path, &names(&survey.schema), survey.rows > 0, None)?;
+                common = merge(&file.path, &common, &survey.schema, &order, &mut union.mapping);
             }
         }
     }
-    let survey = Survey { mapping: union.into_mapping(), ..Survey::new(common, rows) };
+    let survey = Survey { mapping: union.mapping, ..Survey::new(common, rows) };
     damage.filter(|_| !is_any_sound).map_or(Ok(survey), Err)
 }
 
 /// `order` has the position in `found` of each known column, and then of each new one.
-fn merge(path: &str, known: &Schema, found: &Schema, order: &[Option<usize>]) -> Result<Schema> {
+fn merge(path: &str, known: &Schema, found: &Schema, order: &[Option<usize>], mapping: &mut ColumnMapping) -> Schema {
     let merged = order.iter().enumerate().map(|(column, position)| {
-        let Some(stored) = position.map(|position| found.field(position)) else {
-            return Ok(known.field(column).clone());
-        };
-        let field = known.fields().get(column).map_or(stored, AsRef::as_ref);
-        let field = Field::new(field.name(), completed(field.data_type(), stored.data_type()), true);
-        check_type(path, &field, stored.data_type()).map(|()| field)
+        let Some(stored) = position.map(|position| found.field(position)) else { return known.field(column).clone() };
+        let (name, own) = (stored.name(), stored.data_type());
+        let before = known.fields().get(column).map_or(own, |field| field.data_type());
+        let data_type = common_type(before, own).unwrap_or_else(|| {
+            let message =
+                format!("`{path}` has other columns than the rest of its input: `{name}` is {own}, not {before}");
+            let remedy = match own.is_nested() || before.is_nested() {
+                true => Remedy::default(),
+                false => Remedy {
+                    otherwise: Some(format!("Any other type will do that all values of `{name}` fit")),
+                    ..Remedy::declaring(name, DataType::Utf8)
+                },
+            };
+            mapping.object(name, Objection::unreadable(message, remedy));
+            before.clone()
+        });
+        Field::new(name, data_type, true)
     });
-    Ok(Schema::new(merged.collect::<Result<Vec<_>>>()?))
+    Schema::new(Vec::from_iter(merged))
 }

@@ -63,12 +63,6 @@ pub(crate) struct Survey {
     pub ranges: Vec<Option<(i64, i64)>>,
     /// See [`crate::Snapshot::sorted_columns`].
     pub sorted_columns: Vec<usize>,
-    /// See [`crate::Snapshot::doubts`].
-    pub doubts: Vec<baton_types::Doubt>,
-    /// See [`crate::Snapshot::decimal_signs`].
-    pub decimal_signs: std::collections::BTreeMap<String, u8>,
-    /// See [`crate::Snapshot::habits`].
-    pub habits: std::collections::BTreeMap<String, baton_types::Habit>,
     /// See [`crate::Snapshot::shadowed`].
     pub shadowed: std::collections::BTreeMap<String, String>,
     pub mapping: ColumnMapping,
@@ -80,8 +74,7 @@ pub(crate) struct Survey {
 impl Survey {
     /// Of an input of which nothing else is known.
     pub fn new(schema: Schema, rows: u64) -> Self {
-        let (variety, ranges, sorted_columns, doubts, decimal_signs, habits, shadowed, mapping, table, model) =
-            Default::default();
+        let (variety, ranges, sorted_columns, shadowed, mapping, table, model) = Default::default();
         Self {
             schema,
             rows,
@@ -89,9 +82,6 @@ impl Survey {
             variety,
             ranges,
             sorted_columns,
-            doubts,
-            decimal_signs,
-            habits,
             shadowed,
             mapping,
             table,

@@ -3,7 +3,6 @@
 mod changes;
 mod csv;
 mod folders;
-mod literal;
 mod parquet;
 mod partitions;
 mod synthetic;

@@ -21,16 +21,21 @@ const MAX_TABLE_NAME_BYTES: usize = 256;
 const MAX_SKIPPED_LINES: u64 = 1000;
 /// Each field is compared with all of them.
 const MAX_NULLS: usize = 100;
+/// As many as a file may have columns.
+const MAX_NAMES: usize = 10_000;
 
 impl Sections {
     pub(super) fn read_input(&mut self, name: &Text, input: &Yaml) {
         let earlier_errors = self.diagnostics.len();
-        let keys =
-            ["path", "version", "columns", "csv", "iceberg", "postgres", "run", "table", "kafka", "rejects", "refresh"];
-        let [path, version, columns, csv, iceberg, postgres, run, table, kafka, rejects, refresh] = match input.shape {
-            Shape::Mapping(_) => self.fields(Some(input), "an input", keys),
-            _ => keys.map(|key| (key == "path").then_some(input)),
-        };
+        let keys = [
+            "path", "version", "columns", "optional", "csv", "iceberg", "postgres", "run", "table", "kafka", "rejects",
+            "refresh",
+        ];
+        let [path, version, columns, optional, csv, iceberg, postgres, run, table, kafka, rejects, refresh] =
+            match input.shape {
+                Shape::Mapping(_) => self.fields(Some(input), "an input", keys),
+                _ => keys.map(|key| (key == "path").then_some(input)),
+            };
         let service = match (iceberg, postgres, run.or(table)) {
             (Some(it), ..) => self.read_connected_table(it, "`iceberg`").map(Service::Iceberg),
             (_, Some(it), _) => self.read_connected_table(it, "`postgres`").map(Service::Postgres),
@@ -59,6 +64,9 @@ impl Sections {
             let hint = "remove `columns` and `csv`, and use CAST in a step";
             self.diagnostics.push(option.text.diagnostic("this table has types of its own", hint));
         }
+        if let Some(optional) = optional.filter(|_| service.is_some()) {
+            self.diagnostics.push(optional.text.diagnostic("only an input with a `path` has `optional`", "remove it"));
+        }
         let written = || path.as_ref().map_or("", |path| path.value.trim()).into();
         let spec = InputSpec {
             path: service.as_ref().map_or_else(written, Service::to_string),
@@ -66,6 +74,8 @@ impl Sections {
             version: self.number(version, "version", 0..=i64::MAX as u64),
             columns: self.read_columns(columns),
             csv: self.read_csv(csv),
+            optional: self.read_texts(optional, "optional", MAX_NAMES, "[discount]"),
+            is_refreshed: refresh.is_some(),
             ..InputSpec::default()
         };
         if spec.topic().is_some() && spec.columns.is_empty() && self.diagnostics.len() == earlier_errors {
@@ -143,8 +153,9 @@ impl Sections {
     }
 
     fn read_csv(&mut self, csv: Option<&Yaml>) -> CsvOptions {
-        let keys = ["delimiter", "decimal", "encoding", "date_format", "nulls", "skip"];
-        let [delimiter, decimal, encoding, date_format, nulls, skip] = self.fields(csv, "`csv`", keys);
+        let keys = ["delimiter", "decimal", "encoding", "date_format", "nulls", "skip", "skip_last", "names"];
+        let [delimiter, decimal, encoding, date_format, nulls, skip, skip_last, names] =
+            self.fields(csv, "`csv`", keys);
         let hint = r#"give one ASCII sign in double quotes, such as ";" or "\t""#;
         let delimiter = self.option(delimiter, "delimiter", hint, |text| match *text.as_bytes() {
             [b'\\', b't'] => Some(b'\t'),
@@ -165,18 +176,20 @@ impl Sections {
             decimal,
             encoding: encoding.filter(|&encoding| encoding != UTF_8).map(|encoding| encoding.name().into()),
             date_format: self.option(date_format, "date_format", hint, |it| is_date_format(it).then(|| it.into())),
-            nulls: self.read_nulls(nulls),
+            nulls: self.read_texts(nulls, "nulls", MAX_NULLS, r##"["#N/A", "NULL"]"##),
+            skip_last: self.number(skip_last, "skip_last", 0..=MAX_SKIPPED_LINES).unwrap_or(0),
+            names: self.read_texts(names, "names", MAX_NAMES, "[id, paid]"),
             skip: self.number(skip, "skip", 0..=MAX_SKIPPED_LINES).unwrap_or(0),
         }
     }
 
-    fn read_nulls(&mut self, nulls: Option<&Yaml>) -> Vec<String> {
-        let texts = match nulls {
-            Some(Yaml { shape: Shape::List(texts), .. }) if texts.len() <= MAX_NULLS => texts,
+    fn read_texts(&mut self, list: Option<&Yaml>, key: &str, most: usize, example: &str) -> Vec<String> {
+        let texts = match list {
+            Some(Yaml { shape: Shape::List(texts), .. }) if texts.len() <= most => texts,
             other => other.map_or(&[][..], std::slice::from_ref),
         };
-        let hint = format!(r##"give at most {MAX_NULLS} texts, as in ["#N/A", "NULL"]"##);
-        texts.iter().filter_map(|text| self.option(Some(text), "nulls", &hint, |it| Some(it.trim().into()))).collect()
+        let hint = format!("give at most {most} texts, as in {example}");
+        texts.iter().filter_map(|text| self.option(Some(text), key, &hint, |it| Some(it.trim().into()))).collect()
     }
 
     /// What `parse` makes of a scalar. If that is nothing, there is a diagnostic.
@@ -226,6 +239,7 @@ fn column_type(written: &str) -> Option<DataType> {
         ("TIMESTAMP", [] | [6]) => DataType::Timestamp(TimeUnit::Microsecond, None),
         ("TIMESTAMP", [9]) => DataType::Timestamp(TimeUnit::Nanosecond, None),
         ("TIMESTAMPTZ" | "TIMESTAMPWITHTIMEZONE", []) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        ("TIMESTAMPTZ", [9]) => DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into())),
         _ => return None,
     })
 }

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{predicates::NewPredicates, state_rows::StateRows};
-use crate::{Definition, Tuning, demand, outline, submission::facts};
+use crate::{Definition, Tuning, demand, objections, outline, submission::facts};
 
 /// For a program's list of the tasks that a sandbox can do.
 pub const DRY_RUN_TASK: Task = Task { name: "dry run", run: serve };
@@ -32,6 +32,8 @@ const MAX_INPUTS: usize = 256;
 const MAX_DIAGNOSTICS: usize = 100;
 /// Of a diagnostic's cause, and of its hint. Either may quote the workflow.
 const MAX_MESSAGE_BYTES: usize = 2000;
+/// The first hints may be longer, up to this much together, as they may have the lines to paste for a wide file.
+const MAX_PASTED_BYTES: usize = 32 << 10;
 /// The largest worker group that Baton is made for.
 const MOST_WORKERS: usize = 1000;
 
@@ -128,9 +130,15 @@ impl Job {
 fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
     if let Err(diagnostics) = &mut outcome {
         diagnostics.truncate(MAX_DIAGNOSTICS);
-        let texts = diagnostics.iter_mut().flat_map(|diagnostic| [&mut diagnostic.cause, &mut diagnostic.hint]);
-        for text in texts.filter(|text| text.len() > MAX_MESSAGE_BYTES) {
-            text.replace_range(text.floor_char_boundary(MAX_MESSAGE_BYTES).., "...");
+        let mut room_for_lines = MAX_PASTED_BYTES;
+        for Diagnostic { cause, hint, .. } in diagnostics {
+            let most_hint_bytes = if hint.len() <= room_for_lines { hint.len() } else { 0 }.max(MAX_MESSAGE_BYTES);
+            room_for_lines = room_for_lines.saturating_sub(hint.len());
+            for (text, most) in [(cause, MAX_MESSAGE_BYTES), (hint, most_hint_bytes)] {
+                if text.len() > most {
+                    text.replace_range(text.floor_char_boundary(most).., "...");
+                }
+            }
         }
     }
     codec::encode(&outcome)
@@ -148,12 +156,12 @@ fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
-    let graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
-    if let Some((input, doubt)) = definition.counted_totals(&graph) {
-        let InputPath { name, line, column, .. } = &workflow.inputs()[input];
-        let cause = format!("input `{name}`: {}", doubt.cause());
-        return Err(vec![Diagnostic { line: *line, column: *column, cause, hint: doubt.hint(), mend: None }]);
-    }
+    let mut graph =
+        compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some))).map_err(|errors| {
+            [objections::likely_causes(&definition.workflow, workflow.inputs(), &definition.inputs), errors].concat()
+        })?;
+    objections::check(&graph, workflow.inputs(), &definition.inputs)?;
+    objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
@@ -192,7 +200,8 @@ fn state_rows(
     rows: &StateRows,
 ) -> Result<Result<Bytes, String>, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
-    let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.into_iter().map(Some)))?;
+    let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
+    objections::leave_out(&mut graph, &definition.inputs);
     graph.predicates = Arc::new(workflow.predicates());
     Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
 }

@@ -1,47 +1,35 @@
-//! A column that is read from texts, and what a text that does not fit it is told.
+//! A column that is read from texts.
 
 use arrow::{
     array::ArrayRef,
     datatypes::{DataType, Field},
 };
-use baton_types::Doubt;
 
 use super::{
-    evidence::Evidence,
-    looks::{Look, advice},
+    dates::DateFormat,
+    evidence::{Cell, Evidence, Subject},
     notation::Notation,
-    numbers::is_digits,
-    sheet::Sheet,
+    signs::Signs,
+    twins::Twins,
     values::Builder,
 };
-use crate::{InputError, InputSpec, error::Result, snapshot::ITERATION};
+use crate::{InputSpec, error::Result, objection::Objection};
 
 pub(crate) struct Column {
-    name: String,
     data_type: DataType,
     is_declared: bool,
+    /// The one that its dates were found to be in.
+    date_format: Option<DateFormat>,
     builder: Builder,
 }
 
 impl Column {
-    pub fn new(name: &str, data_type: &DataType, is_declared: bool) -> Self {
-        Self { name: name.into(), data_type: data_type.clone(), is_declared, builder: Builder::new(data_type) }
+    pub fn new(_name: &str, data_type: &DataType, is_declared: bool) -> Self {
+        Self { data_type: data_type.clone(), is_declared, date_format: None, builder: Builder::new(data_type) }
     }
 
-    /// Adds a field of the sheet's current row.
-    #[inline]
-    pub(super) fn read(&mut self, field: &str, sheet: &Sheet) -> Result<()> {
-        let pushed = self.push(field, &sheet.notation).or_else(|| {
-            // Once a column has a blank, pandas writes `5.0`.
-            let whole = field
-                .trim()
-                .strip_suffix('0')?
-                .strip_suffix(['.', ','])
-                .filter(|it| is_digits(it.strip_prefix('-').unwrap_or(it)))?;
-            (self.data_type.is_integer() && sheet.notation.fitting(field.trim()).1.is_some()).then_some(())?;
-            self.builder.push(whole)
-        });
-        pushed.ok_or_else(|| self.misfit(field.trim(), sheet))
+    pub(super) fn with_date_format(self, format: Option<&String>) -> Self {
+        Self { date_format: format.map(|format| DateFormat::new(format)), ..self }
     }
 
     /// Adds a value from a source that has another way to write NULL, so that an empty text stays one.
@@ -63,34 +51,38 @@ impl Column {
         std::mem::replace(&mut self.builder, Builder::new(&self.data_type)).finish()
     }
 
+    /// Adds a field, if it fits.
     #[inline]
-    fn push(&mut self, field: &str, notation: &Notation) -> Option<()> {
-        self.builder.push(&notation.plain(field, &self.data_type, self.is_declared)?)
-    }
-
-    fn misfit(&self, text: &str, sheet: &Sheet) -> InputError {
-        let (Self { name, data_type, .. }, text) = (self, &text[..text.floor_char_boundary(60)]);
-        let fitting = sheet.notation.fitting(text).0;
-        let option = match fitting.data_type() != DataType::Utf8 || Look::of(text) == Look::ZeroPadded {
-            true => format!("`{name}` another type under `columns`"),
-            false => advice(name, text),
-        };
-        let (path, start) = (&sheet.records.text.file.path, sheet.records.start());
-        let misfit = format!("the row at byte {start} has `{text}`; beside the input's `path`, give {option}");
-        match self.is_declared {
-            true => InputError::unsupported(path, format!("does not fit the type declared for `{name}`: {misfit}")),
-            false => InputError::columns(path, format!("`{name}` is {data_type}, but {misfit}")),
-        }
+    pub(super) fn push(&mut self, field: &str, notation: &Notation) -> Option<()> {
+        self.builder.push(&notation.plain(field, &self.data_type, self.is_declared, self.date_format.as_ref())?)
     }
 }
 
-/// The type that a CSV column would get, and any doubt about it. Each of its fields comes with the path that has it.
-pub(crate) fn survey_texts(column: &str, fields: &[(&str, &str)], spec: &InputSpec) -> (DataType, Option<Doubt>) {
-    let (mut evidence, notation) = (Evidence::default(), Notation::without_file(&spec.csv));
-    // A program has written them, so their spellings count as those in quotes do.
-    fields.iter().enumerate().for_each(|(at, (_, field))| evidence.observe(field, &notation, at, || true));
-    let path_of = |at: usize| fields.get(at).map_or(&*spec.path, |(path, _)| path).into();
-    (evidence.data_type(), evidence.doubt(column, path_of, spec.path.contains(ITERATION)))
+/// The type that a CSV column would get, and the format of its dates. Each of its fields comes with the path that has it.
+pub(crate) fn survey_texts(
+    column: &str,
+    fields: &[(&str, &str)],
+    spec: &InputSpec,
+) -> Result<(DataType, Option<String>), Box<Objection>> {
+    let (mut evidence, mut twins, notation) =
+        (Evidence::default(), Twins::default(), Notation::without_file(&spec.csv));
+    for (at, (_, field)) in fields.iter().enumerate() {
+        evidence.observe(field, &notation, (at, 0));
+        twins.observe(|| Cell::new((at, 0), field), &notation.decimals.plain(field).unwrap_or_default(), usize::MAX);
+    }
+    let subject = Subject { column, path_of: &|at| fields[at].0.into() };
+    let data_type = evidence.data_type(subject, &Signs::default())?;
+    match twins.objection(subject).filter(|_| data_type.is_floating()) {
+        Some(objection) => Err(objection.into()),
+        None => Ok((data_type, evidence.date_format().map(Into::into))),
+    }
+}
+
+/// Why a folder's name, which is in this `path`, is no value of the column.
+pub(crate) fn misfit_of_text(path: &str, text: &str, field: &Field, spec: &InputSpec) -> Objection {
+    let (mut evidence, subject) = (Evidence::default(), Subject { column: field.name(), path_of: &|_| path.into() });
+    evidence.observe(text, &Notation::without_file(&spec.csv), (0, 0));
+    evidence.misfit(subject, field.data_type(), &Cell::new((0, 0), text), &Signs::default())
 }
 
 /// The texts as a column of this declared type, or else the first that does not fit it.
@@ -102,8 +94,14 @@ pub(crate) fn parse_texts<'a>(texts: impl Iterator<Item = &'a str>, data_type: &
     Ok(column.take())
 }
 
-/// One field as a value of an input's column, if it is one.
-pub(crate) fn parse_text(text: &str, field: &Field, spec: &InputSpec) -> Option<ArrayRef> {
-    let mut column = Column::new(field.name(), field.data_type(), spec.declared(field.name()).is_some());
+/// One field as a value of an input's column, if it is one. Its dates may have been found to be in a `date_format`.
+pub(crate) fn parse_text(
+    text: &str,
+    field: &Field,
+    spec: &InputSpec,
+    date_format: Option<&String>,
+) -> Option<ArrayRef> {
+    let column = Column::new(field.name(), field.data_type(), spec.declared(field.name()).is_some());
+    let mut column = column.with_date_format(date_format);
     column.push(text, &Notation::without_file(&spec.csv)).map(|()| column.take())
 }

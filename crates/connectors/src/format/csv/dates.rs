@@ -2,19 +2,27 @@
 
 use arrow::compute::kernels::cast_utils::string_to_time_nanoseconds;
 use chrono::{
-    Datelike, Month, NaiveDate, NaiveTime, Weekday,
+    Datelike, NaiveDate, NaiveTime,
     format::{Item, Numeric, ParseResult, Parsed, StrftimeItems, parse_and_remainder},
 };
 
 use super::numbers::is_digits;
 
-/// An input's `date_format`.
-#[derive(Clone)]
-pub(super) struct DateFormat(Vec<Item<'static>>);
+/// A `date_format`, and how it is written.
+#[derive(Clone, PartialEq)]
+pub(super) struct DateFormat(Vec<Item<'static>>, String);
 
 impl DateFormat {
     pub fn new(format: &str) -> Self {
-        Self(StrftimeItems::new(format).parse_to_owned().expect("the workflow was checked"))
+        Self(StrftimeItems::new(format).parse_to_owned().expect("the workflow was checked"), format.into())
+    }
+
+    pub fn written(&self) -> &str {
+        &self.1
+    }
+
+    pub fn lacks_century(&self) -> bool {
+        self.1.contains("%y")
     }
 
     /// A time of day may follow the date, whether or not the format has one.
@@ -66,42 +74,8 @@ pub(super) fn time_of_day(text: &str) -> Option<NaiveTime> {
     arrow::temporal_conversions::time64ns_to_time(nanoseconds)
 }
 
-/// Whether a person would take it for a month, a quarter, a day or a moment, although it has none of the [`likely_formats`].
-/// What begins with its year is in order as a text too.
-pub(super) fn is_other_date(text: &str) -> bool {
-    const OTHER_MONTHS: &str = "sept mär mrz mai okt dez januar februar märz juni juli oktober dezember janv févr avr juin juil \
-                                août déc ene abr ago dic";
-    const FILLERS: &str = "am pm t z utc gmt cet cest est edt cst cdt mst mdt pst pdt st nd rd th of at";
-    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it.eq_ignore_ascii_case(word));
-    let is_month = |word: &str| word.parse::<Month>().is_ok() || is_in(OTHER_MONTHS, word);
-    let is_zone = |word: &str| {
-        let after_time = text.rsplit_once(':').map_or("", |(_, rest)| rest);
-        (3..=5).contains(&word.len()) && word.bytes().all(|it| it.is_ascii_uppercase()) && after_time.contains(word)
-    };
-    let is_filler = |word: &str| word.parse::<Weekday>().is_ok() || is_in(FILLERS, word) || is_zone(word);
-    let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
-    let has_day = |part: &str| part.len() < text.len() && !likely_formats(part).is_empty();
-    let has_short_numbers = || text.split(|it: char| !it.is_ascii_digit()).all(|it| it.len() <= 2 || is_year(it));
-    is_period(text)
-        || (words.clone().all(|word| is_month(word) || is_filler(word))
-            && ((words.any(is_month) && (text.contains(' ') || has_short_numbers())) || text.split(' ').any(has_day)))
-}
-
-/// Such as `03/2024` or `Q1 2024`.
-pub(super) fn is_period(text: &str) -> bool {
-    text.split_once(['/', '-', '.', ' ']).is_some_and(|(part, year)| {
-        is_year(year)
-            && (matches!(part.as_bytes(), [b'Q', b'1'..=b'4'])
-                || (part.len() <= 2 && matches!(part.parse(), Ok(1..=12_u8))))
-    })
-}
-
-pub(super) fn is_year(text: &str) -> bool {
-    text.len() == 4 && matches!(text.parse(), Ok(1900..2100_u16))
-}
-
 /// The formats in which the text could be a date, whatever follows that.
-pub(super) fn likely_formats(text: &str) -> Vec<String> {
+pub(super) fn likely_formats(text: &str) -> Vec<DateFormat> {
     const ORDERS: [[char; 3]; 3] = [['d', 'm', 'Y'], ['m', 'd', 'Y'], ['Y', 'm', 'd']];
     let (mut parts, mut rest) = ([("", ""); 3], text);
     for (word, gap) in &mut parts {
@@ -110,14 +84,16 @@ pub(super) fn likely_formats(text: &str) -> Vec<String> {
         (*word, rest) = rest.split_at(rest.find(ends_word).unwrap_or(rest.len()));
         (*gap, rest) = rest.split_at(rest.find(|it| !" ,-./".contains(it)).unwrap_or(rest.len()));
     }
-    let ends_there = rest.is_empty() || rest.contains(':');
+    if !rest.is_empty() && !rest.contains(':') {
+        return Vec::new();
+    }
     parts[2].1 = "";
     let format = |order: [char; 3]| {
         let specifier = |(word, _): (&str, &str), unit| match (unit, is_digits(word), word.len()) {
             ('d', true, 1 | 2) => Some("%d"),
             ('m', true, 1 | 2) => Some("%m"),
-            ('m', false, 3) => Some("%b"),
-            ('m', false, 4..=9) => Some("%B"),
+            // This also reads the short names.
+            ('m', false, 3..=9) => Some("%B"),
             ('Y', true, 4) => Some("%Y"),
             // `1.2.23` is rather a version.
             ('Y', true, 2) if order[0] != 'Y' && (parts[0].1 != "." || text.len() >= 8) => Some("%y"),
@@ -125,7 +101,7 @@ pub(super) fn likely_formats(text: &str) -> Vec<String> {
         };
         let [first, second, third] = [0, 1, 2].map(|at| specifier(parts[at], order[at]));
         let format = [first?, parts[0].1, second?, parts[1].1, third?].concat();
-        (ends_there && NaiveDate::parse_and_remainder(text, &format).is_ok()).then_some(format)
+        NaiveDate::parse_and_remainder(text, &format).is_ok().then(|| DateFormat::new(&format))
     };
     ORDERS.into_iter().filter_map(format).collect()
 }

@@ -8,9 +8,6 @@ mod column;
 mod dates;
 mod evidence;
 mod gzip;
-mod later;
-mod looks;
-mod measures;
 mod narrow;
 mod notation;
 mod numbers;
@@ -21,18 +18,15 @@ mod sheet;
 mod signs;
 mod sniff;
 mod survey;
+mod tally;
 mod text;
-mod totals;
-mod totals_row;
+mod twins;
 mod values;
 
 use std::sync::Arc;
 
-pub use self::{cells::csv_cells, totals_row::totals_row};
-pub(crate) use self::{
-    column::{Column as TextColumn, parse_text, parse_texts, survey_texts},
-    signs::Signs,
-};
+pub use self::cells::csv_cells;
+pub(crate) use self::column::{Column as TextColumn, misfit_of_text, parse_text, parse_texts, survey_texts};
 use super::{Format, Opener};
 use crate::{
     File, InputSpec,

@@ -51,15 +51,25 @@ impl Notation {
         (date.map_or(types, |date| types.union(Candidates::of(&date))), plain.filter(|_| types.has_number()))
     }
 
+    pub fn is_in_format(&self, text: &str) -> bool {
+        self.dates.as_ref().is_some_and(|format| format.plain(text).is_some())
+    }
+
     /// Whether the `date_format` makes it a day of the years 1900 to 2099.
     pub fn is_likely_date(&self, text: &str) -> bool {
         let date = self.dates.as_ref().and_then(|format| format.plain(text));
         date.is_some_and(|date| date.starts_with("19") || date.starts_with("20"))
     }
 
-    /// A field in the plain form of its column's type, or `None` if it is no such value.
+    /// A field in the plain form of its column's type, or `None` if it is no such value. The column may have its own `dates`.
     #[inline]
-    pub fn plain<'a>(&self, field: &'a str, data_type: &DataType, is_declared: bool) -> Option<Cow<'a, str>> {
+    pub fn plain<'a>(
+        &self,
+        field: &'a str,
+        data_type: &DataType,
+        is_declared: bool,
+        dates: Option<&DateFormat>,
+    ) -> Option<Cow<'a, str>> {
         if matches!(data_type, DataType::Utf8) {
             return Some(self.text(field).into());
         }
@@ -67,7 +77,8 @@ impl Notation {
         match data_type {
             _ if text.is_empty() => Some(text.into()),
             DataType::Date32 | DataType::Timestamp(..) => {
-                let plain = self.dates.as_ref().and_then(|format| format.plain(text)).map_or(text.into(), Cow::Owned);
+                let plain =
+                    dates.or(self.dates.as_ref()).and_then(|format| format.plain(text)).map_or(text.into(), Cow::Owned);
                 // Many programs have no other way to write a date than as its midnight.
                 let is_midnight = |time: &str| time.len() > 1 && time.bytes().all(|byte| b" T0:.".contains(&byte));
                 Some(match plain.split_at_checked("2024-01-01".len()) {
@@ -78,12 +89,12 @@ impl Notation {
                 })
             }
             DataType::Boolean if is_declared => Some(Cow::Borrowed(match &*text.to_ascii_lowercase() {
-                "t" | "y" | "yes" | "1" => "true",
-                "f" | "n" | "no" | "0" => "false",
+                "y" | "yes" | "1" => "true",
+                "n" | "no" | "0" => "false",
                 _ => text,
             })),
             _ if !data_type.is_numeric() => Some(text.into()),
-            _ if is_declared => self.decimals.declared(text).filter(|plain| !plain.is_empty()).map(Cow::Owned),
+            _ if is_declared => self.decimals.declared(text).filter(|plain| !plain.is_empty()),
             _ => self.decimals.plain(text),
         }
     }

@@ -29,7 +29,12 @@ pub(super) enum Reading {
 }
 
 impl Reading {
+    #[inline]
     pub fn of(text: &str) -> Option<Self> {
+        if let Some((whole, fraction)) = simple_fraction(text) {
+            let may_be_thousands = fraction.len() == 3 && matches!(whole, [b'1'..=b'9', rest @ ..] if rest.len() < 3);
+            return Some(if may_be_thousands { Self::Either(b'.') } else { Self::Only(b'.') });
+        }
         match (with_mark(text, b'.'), with_mark(text, b',')) {
             (Some(_), None) => Some(Self::Only(b'.')),
             (None, Some(_)) => Some(Self::Only(b',')),
@@ -40,24 +45,15 @@ impl Reading {
 }
 
 impl Decimals {
-    /// Where commas divide the fields, the decimal mark is a point.
-    pub fn between(delimiter: u8) -> Self {
-        if delimiter == b',' { Self::Plain } else { Self::Own { has_semicolons: delimiter == b';' } }
-    }
-
-    pub fn is_open(self) -> bool {
-        matches!(self, Self::Own { .. })
-    }
-
-    /// The mark, if the text is a number with only one of the two.
-    pub fn shown_by(text: &str) -> Option<u8> {
-        if let Some(Reading::Only(mark)) = Reading::of(text) { Some(mark) } else { None }
-    }
-
     /// The text as the parsers of numbers are to see it, or `None` if they would misread it.
     #[inline]
     pub fn plain(self, text: &str) -> Option<Cow<'_, str>> {
-        if self == Self::Plain || text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+-".contains(&byte)) {
+        let (mut points, most_points) = (0, usize::from(self != Self::Given(b',')));
+        let is_plain = |byte: u8| {
+            points += usize::from(byte == b'.');
+            byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'-' | b'.')
+        };
+        if self == Self::Plain || (text.bytes().all(is_plain) && points <= most_points) {
             return Some(text.into());
         }
         let mark = match self {
@@ -76,20 +72,38 @@ impl Decimals {
     }
 
     /// The same for a column that is declared to hold numbers. Its texts may have what would otherwise suggest a code.
-    pub fn declared(self, text: &str) -> Option<String> {
+    #[inline]
+    pub fn declared(self, text: &str) -> Option<Cow<'_, str>> {
+        let has_no_zeros =
+            matches!(text.as_bytes(), [b'1'..=b'9', ..]) && (!text.ends_with(['0', '.']) || is_digits(text));
+        if has_no_zeros && self != Self::Given(b',') && (is_digits(text) || simple_fraction(text).is_some()) {
+            return Some(text.into());
+        }
         let (is_negative, unsigned) = undecorated(text);
         let plain = self.plain(unsigned)?;
         let zeros = plain.as_bytes().windows(2).take_while(|pair| matches!(pair, [b'0', b'0'..=b'9'])).count();
         let digits = &plain[zeros..];
         let whole = digits.trim_end_matches('0').strip_suffix('.').filter(|whole| is_digits(whole));
-        Some([if is_negative { "-" } else { "" }, whole.unwrap_or(digits)].concat())
+        Some([if is_negative { "-" } else { "" }, whole.unwrap_or(digits)].concat().into())
     }
+}
+
+/// The digits before and after the point, if there is nothing else but a minus sign. Most fractions are written so.
+#[inline]
+fn simple_fraction(text: &str) -> Option<(&[u8], &[u8])> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    let (whole, rest) = unsigned.split_at(unsigned.iter().take_while(|byte| byte.is_ascii_digit()).count());
+    let fraction = rest.strip_prefix(b".").filter(|it| !it.is_empty() && it.iter().all(u8::is_ascii_digit))?;
+    Some((whole, fraction))
 }
 
 /// Whether an amount is negative, and its text without a sign or a currency.
 pub(super) fn undecorated(text: &str) -> (bool, &str) {
     fn bare(text: &str) -> &str {
         text.trim_matches(|it: char| it.is_whitespace() || is_currency(it))
+    }
+    if text.starts_with(|it: char| it.is_ascii_digit()) && text.ends_with(|it: char| it.is_ascii_digit()) {
+        return (false, text);
     }
     let text = bare(text);
     let in_brackets = || text.strip_prefix('(')?.strip_suffix(')');
@@ -103,7 +117,7 @@ fn is_currency(sign: char) -> bool {
 }
 
 /// What stands before and after the decimal mark, if the text is a number with that mark.
-pub(super) fn with_mark(text: &str, mark: u8) -> Option<(&str, Option<&str>)> {
+fn with_mark(text: &str, mark: u8) -> Option<(&str, Option<&str>)> {
     let (whole, fraction) = text.split_once(char::from(mark)).map_or((text, None), |(whole, rest)| (whole, Some(rest)));
     let unsigned = whole.strip_prefix('-').unwrap_or(whole);
     let is_whole = match unsigned.chars().find(|it| !it.is_ascii_digit()) {

@@ -55,6 +55,10 @@ impl Quoting {
         Ok(())
     }
 
+    pub fn has_quotes(&self) -> bool {
+        !self.quoted.is_empty()
+    }
+
     pub fn is_quoted(&self, field: usize) -> bool {
         self.quoted.binary_search(&field).is_ok()
     }

@@ -14,6 +14,10 @@ pub(super) struct Records {
     pub text: Text,
     /// A longer record is an error.
     pub most_record_bytes: u64,
+    /// The number of the line on which the next record begins, if that is known.
+    pub next_line: Option<u64>,
+    /// The same, of the current record.
+    line: Option<u64>,
     parser: csv_core::Reader,
     quoting: Quoting,
     /// The current record: where it began, its fields without their quotes, where each ends, and how many they are.
@@ -29,7 +33,16 @@ impl Records {
         // The parser would drop a byte order mark from the first record it sees, even in the middle of the file.
         parser.read_record(b"\n", &mut [0], &mut [0]);
         let (quoting, contents, ends) = (Quoting::new(delimiter), vec![0; 1024], vec![0; 64]);
-        Self { text, most_record_bytes: MAX_RECORD_BYTES, parser, quoting, start: 0, contents, ends, width: 1 }
+        let (most_record_bytes, next_line, line) = (MAX_RECORD_BYTES, None, None);
+        Self { text, most_record_bytes, next_line, line, parser, quoting, start: 0, contents, ends, width: 1 }
+    }
+
+    /// Goes on from `offset`, unless that is behind. A record begins there, on this `line`.
+    pub fn skip_to(&mut self, offset: u64, line: Option<u64>) {
+        if offset > self.text.offset() {
+            self.text.skip_to(offset);
+            self.next_line = line;
+        }
     }
 
     /// Moves to the next record, if one begins before `end`. An empty line is a record with one empty field.
@@ -39,8 +52,11 @@ impl Records {
             return Ok(false);
         }
         self.quoting.begin_record();
+        self.line = self.next_line;
         self.ends[0] = 0;
         self.width = if self.text.take_line_break()? { 1 } else { self.parse()? };
+        let breaks = if self.quoting.has_quotes() { memchr::memchr_iter(b'\n', self.contents()).count() } else { 0 };
+        self.next_line = self.line.map(|line| line + 1 + breaks as u64);
         Ok(true)
     }
 
@@ -52,6 +68,11 @@ impl Records {
         let advice = "give its encoding, as in `csv: {encoding: windows-1252}` or `csv: {encoding: utf-16}`";
         let text = text.ok_or_else(|| self.damaged(format!("is not UTF-8; {advice}")))?;
         Ok(ends.iter().scan(0, |start, &end| Some(&text[std::mem::replace(start, end)..end])))
+    }
+
+    /// The same, one after the other.
+    pub fn contents(&self) -> &[u8] {
+        &self.contents[..self.ends[self.width - 1]]
     }
 
     pub fn width(&self) -> usize {
@@ -68,13 +89,14 @@ impl Records {
         self.quoting.is_quoted(field)
     }
 
-    /// Where the current record begins.
-    pub fn start(&self) -> u64 {
-        self.start
+    /// The line on which the current record begins, or 0 if that is not known.
+    pub fn line(&self) -> u64 {
+        self.line.unwrap_or(0)
     }
 
     pub fn damaged(&self, problem: impl std::fmt::Display) -> InputError {
-        InputError::damaged(&self.text.file.path, format!("the row at byte {} {problem}", self.start))
+        let place = self.line.map_or_else(|| format!("the row at byte {}", self.start), |line| format!("line {line}"));
+        InputError::damaged(&self.text.file.path, format!("{place} {problem}"))
     }
 
     /// Reads one record and its line break, and counts its fields.

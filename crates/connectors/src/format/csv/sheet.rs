@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use super::{notation::Notation, numbers::Decimals, records::Records, sniff, text::Text};
-use crate::{InputError, InputSpec, error::Result, format::columns::MAX_COLUMNS, store::OpenFile};
+use baton_types::CsvOptions;
+
+use super::{evidence::is_value, notation::Notation, numbers::Decimals, records::Records, sniff, text::Text};
+use crate::{InputError, InputSpec, error::Result, format::columns::MAX_COLUMNS, objection::written, store::OpenFile};
 
 /// The header, and all before it, is read again for each block of the file.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
-const SKIP_ADVICE: &str =
-    "if the header is not the first line, give the number of lines above it, as in `csv: {skip: 2}`";
 
 pub(super) struct Sheet {
     /// At the current row.
@@ -17,51 +17,92 @@ pub(super) struct Sheet {
     pub notation: Notation,
     /// Each column's name, and its position among a record's fields.
     pub columns: Vec<(String, usize)>,
-    header_width: usize,
-    /// An empty row means nothing, except that it is how a lone NULL is written.
-    keeps_empty_rows: bool,
+    /// Whether it may have any.
+    pub has_rows: bool,
+    /// All fields of the header, and its line.
+    header: Vec<String>,
+    header_line: u64,
     /// Whether the rows end with a delimiter that the header lacks.
     has_closing_delimiter: bool,
+    options: CsvOptions,
 }
 
 impl Sheet {
     /// Reads up to the end of the header.
-    pub fn open(file: Arc<OpenFile>, InputSpec { csv: options, is_literal, .. }: &InputSpec) -> Result<Self> {
-        let (path, mut text) = (file.path.clone(), Text::new(file, options.encoding.as_deref()));
+    pub fn open(file: Arc<OpenFile>, InputSpec { csv: options, .. }: &InputSpec) -> Result<Self> {
+        let (path, mut text) = (file.path.clone(), Text::new(file, options.encoding.as_deref(), options.skip_last));
         text.take(BYTE_ORDER_MARK)?;
         (0..options.skip).try_for_each(|_| text.skip_line(MAX_HEADER_BYTES))?;
-        let announced = if *is_literal { Some(b',') } else { announced_delimiter(&mut text)? };
+        let announced = announced_delimiter(&mut text)?;
         let unused = if options.decimal == Some(b',') { b';' } else { b',' };
         let delimiter = options.delimiter.or(announced).or_else(|| sniff::delimiter(&text)).unwrap_or(unused);
-        let decimals = options.decimal.map_or(Decimals::between(delimiter), Decimals::Given);
+        let decimals = options.decimal.map_or(Decimals::Own { has_semicolons: delimiter == b';' }, Decimals::Given);
 
         let mut records = Records::new(text, delimiter);
-        if !next_filled(&mut records)? {
-            return Err(InputError::damaged(&path, "it has no header row"));
-        } else if records.width() > MAX_COLUMNS || records.text.offset() > MAX_HEADER_BYTES {
-            let problem = format!("cannot be read: its header has more than {MAX_COLUMNS} columns, or is over 1 MiB");
-            return Err(InputError::unsupported(&path, problem));
+        records.next_line = Some(1 + options.skip + u64::from(announced.is_some()));
+        let mut header = options.names.clone();
+        if header.is_empty() {
+            if !next_filled(&mut records)? {
+                return Err(InputError::damaged(&path, "it has no header row"));
+            } else if records.width() > MAX_COLUMNS || records.text.offset() > MAX_HEADER_BYTES {
+                let problem = format!("its header has more than {MAX_COLUMNS} columns, or is over 1 MiB");
+                return Err(InputError::unsupported(&path, format!("cannot be read: {problem}")));
+            }
+            header = records.fields()?.map(Into::into).collect();
         }
-        let header = Vec::from_iter(records.fields()?);
-        let is_padded = !is_literal && header.len() > 1 && header[1..].iter().all(|name| name.starts_with(' '));
+        let is_padded = header.len() > 1 && header[1..].iter().all(|name| name.starts_with(' '));
         let notation = Notation::new(options, decimals, is_padded);
-        let names = header.iter().map(|name| notation.unpadded(name).trim().to_owned());
-        let (mut columns, header_width) = (Vec::from_iter(names.zip(0..)), header.len());
+        let header = Vec::from_iter(header.iter().map(|name| notation.unpadded(name).trim().to_owned()));
 
         let mut first_row = Records::new(records.text.sample(), delimiter);
-        let first_row = next_filled(&mut first_row).is_ok_and(|is_there| is_there).then_some(first_row);
+        first_row.next_line = records.next_line;
+        let outcome = next_filled(&mut first_row);
+        let has_rows = outcome != Ok(false) || !records.text.is_all_read() || header.len() == 1;
+        let first_row = (outcome == Ok(true)).then_some(first_row);
         let has_closing_delimiter =
-            first_row.as_ref().is_some_and(|row| row.width() == header_width + 1 && row.is_blank_from(header_width));
+            first_row.as_ref().is_some_and(|row| row.width() == header.len() + 1 && row.is_blank_from(header.len()));
         // One column without a name is kept: that is how pandas and R write their index.
-        let unnamed = columns.iter().filter(|(name, _)| name.is_empty()).count();
-        if let Some(row) = first_row.filter(|_| unnamed > 1)
-            && row.fields()?.zip(&columns).filter(|(field, (name, _))| name.is_empty() && !field.is_empty()).count() > 1
+        let unnamed = header.iter().filter(|name| name.is_empty()).count();
+        let columns = header.iter().cloned().zip(0..).filter(|(name, _)| !name.is_empty() || unnamed == 1).collect();
+        let (header_line, options) = (records.line(), options.clone());
+        let sheet = Self { records, notation, columns, has_rows, header, header_line, has_closing_delimiter, options };
+        if sheet.options.names.is_empty() && sheet.header.iter().all(|name| name.is_empty() || is_value(name)) {
+            return Err(sheet.without_header());
+        } else if let Some(row) = first_row.filter(|_| unnamed > 1)
+            && row.fields()?.zip(&sheet.header).filter(|(field, name)| name.is_empty() && !field.is_empty()).count() > 1
         {
-            return Err(row.damaged(format!("has values in columns that have no name; {SKIP_ADVICE}")));
+            let advice = sheet.if_header(row.line());
+            return Err(row.damaged(format!("has values in columns that have no name; {advice}")));
         }
-        columns.retain(|(name, _)| !name.is_empty() || unnamed == 1);
-        let keeps_empty_rows = header_width == 1 || *is_literal;
-        Ok(Self { records, notation, columns, header_width, keeps_empty_rows, has_closing_delimiter })
+        Ok(sheet)
+    }
+
+    fn without_header(&self) -> InputError {
+        let numbered = Vec::from_iter((1..=self.header.len()).map(|number| format!("column{number}")));
+        let (own, skip) = self.renamed();
+        let [as_row, as_header] = [(numbered, self.options.skip), (own, skip)]
+            .map(|(names, skip)| written(&CsvOptions { names, skip, ..self.options.clone() }));
+        let (line, first) = (self.header_line, self.header.iter().find(|it| !it.is_empty()).map_or("", String::as_str));
+        let problem = format!(
+            "has no header: line {line} has only numbers and dates, such as `{first:.60}`; beside the input's `path`, \
+             write `csv: {as_row}`. If they are the columns' names, `csv: {as_header}`"
+        );
+        InputError::unsupported(&self.records.text.file.path, problem)
+    }
+
+    fn if_header(&self, line: u64) -> String {
+        let options = written(&CsvOptions { skip: line.saturating_sub(1), ..self.options.clone() });
+        format!("if it is the header, write `csv: {options}` beside the input's `path`")
+    }
+
+    /// The header with a number after each repeated name, and its line.
+    pub fn renamed(&self) -> (Vec<String>, u64) {
+        let mut seen = std::collections::HashMap::new();
+        let numbered = |name: &String| match *seen.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1) {
+            count if count > 1 && !name.is_empty() => format!("{name}_{count}"),
+            _ => name.clone(),
+        };
+        (self.header.iter().map(numbered).collect(), self.header_line.max(self.options.skip))
     }
 
     pub fn names(&self) -> Vec<&str> {
@@ -70,42 +111,60 @@ impl Sheet {
 
     /// For each field of a record, what `make` gives for its column's name.
     pub fn by_field<T>(&self, make: impl Fn(&str) -> Option<T>) -> Vec<Option<T>> {
-        let mut made = Vec::from_iter((0..self.header_width).map(|_| None));
+        let mut made = Vec::from_iter(self.header.iter().map(|_| None));
         self.columns.iter().for_each(|(name, field)| made[*field] = make(name));
         made
     }
 
     /// Moves to the next row, if one begins before `end`.
     pub fn advance(&mut self, end: u64) -> Result<bool> {
-        let (records, header_width) = (&mut self.records, self.header_width);
-        while records.advance(end)? {
-            if records.is_blank_from(0) && !(self.keeps_empty_rows && records.width() == header_width) {
+        let header_width = self.header.len();
+        while self.records.advance(end)? {
+            let (records, width) = (&self.records, self.records.width());
+            // An empty row means nothing, except that it is how a lone NULL is written.
+            if records.is_blank_from(0) && (header_width, width) != (1, 1) {
                 continue;
+            } else if self.repeats_header()? {
+                return Err(records.damaged("repeats the header; remove it, or keep the files that were joined apart"));
             }
             // A field too many is not let pass just for being empty: a delimiter in a text may have shifted the others.
-            let width = records.width();
             let fits = match self.has_closing_delimiter {
                 true => width == header_width + 1 && records.is_blank_from(header_width),
-                false => {
-                    width <= header_width
-                        && self
-                            .columns
-                            .iter()
-                            .rev()
-                            .take_while(|(_, field)| *field >= width)
-                            .all(|(name, _)| name.is_empty())
-                }
+                false => width <= header_width && self.header[width..].iter().all(String::is_empty),
             };
             if fits {
                 return Ok(true);
             }
             let advice = match self.has_closing_delimiter {
                 true => "the first row ends with one more delimiter, and this one does not".into(),
-                false => format!("a field with the `delimiter` in it needs quotes, and {SKIP_ADVICE}"),
+                false if width > header_width => {
+                    format!("a field with the `delimiter` in it needs quotes, or {}", self.if_header(records.line()))
+                }
+                false => {
+                    let options =
+                        written(&CsvOptions { skip_last: self.options.skip_last + 1, ..self.options.clone() });
+                    format!("if it is the last line and no row, write `csv: {options}` beside the input's `path`")
+                }
             };
             return Err(records.damaged(format!("has {width} fields, and the header {header_width}; {advice}")));
         }
         Ok(false)
+    }
+
+    /// Where files were joined, it may come after a byte order mark.
+    #[inline]
+    fn repeats_header(&self) -> Result<bool> {
+        let last = self.header.iter().rfind(|name| !name.is_empty()).map_or(&[][..], String::as_bytes);
+        let contents = self.records.contents().trim_ascii_end();
+        if !contents.strip_suffix(b"\"").unwrap_or(contents).ends_with(last) || self.records.width() < self.header.len()
+        {
+            return Ok(false);
+        }
+        let is_name = |(field, name): (&str, &String)| match field.strip_prefix('\u{feff}') {
+            Some(field) => field.trim_matches('"').trim() == name,
+            None => self.notation.unpadded(field).trim() == name,
+        };
+        Ok(self.records.fields()?.zip(&self.header).all(is_name))
     }
 }
 

@@ -5,24 +5,25 @@
 //! right if the block before ended there; if not, the block is parsed again from where that one did end. A guess
 //! gives up at a record that is longer than its block, so all guesses together read the file only a few times.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use baton_types::{Doubt, Suspicion};
 
 use super::{
     column::Column,
-    evidence::Evidence,
+    evidence::{Cell, Evidence, Subject},
+    numbers::undecorated,
     records::MAX_RECORD_BYTES,
     sheet::Sheet,
-    totals::{self, Totals},
+    signs::Signs,
+    twins::Twins,
 };
 use crate::{
     BATCH_ROWS, File, InputSpec,
     error::Result,
     file::Layout,
     format::{Opener, columns::Union},
-    snapshot::ITERATION,
+    objection::{Ground, Objection, Remedy},
     source::Survey,
 };
 
@@ -33,22 +34,45 @@ const REMOTE_BLOCK_BYTES: u64 = 16 << 20;
 const MAX_BLOCKS_PER_FILE: u64 = 1024;
 /// Bounds the evidence that is in memory at once.
 const BLOCKS_AT_ONCE: usize = 256;
-/// Of one column. This too bounds the size of a snapshot.
-const MOST_DOUBTED_LABELS: usize = 256;
 
 /// What the records that begin in a block are like.
 struct Block {
-    /// Empty, except in a file's first block.
-    header: Vec<String>,
+    /// Only of a file's first block.
+    header: Option<Header>,
     /// From the start of the first to the end of the last.
     bytes: Range<u64>,
+    /// Likewise. A guess counts them from 0.
+    lines: Range<u64>,
     rows: u64,
-    columns: Vec<Evidence>,
-    may_have_totals: bool,
+    columns: Vec<Seen>,
+}
+
+struct Header {
+    names: Vec<String>,
+    /// See [`Remedy::names`].
+    renamed: (Vec<String>, u64),
+    has_rows: bool,
+}
+
+/// What one column's cells show.
+#[derive(Default)]
+struct Seen {
+    /// Of a declared column, it has only the signs of the numbers, and the cells that do not fit.
+    evidence: Evidence,
+    first_misfit: Option<Cell>,
+}
+
+impl Seen {
+    fn merge(&mut self, later: Self, line: u64) {
+        self.evidence.merge(later.evidence, line);
+        let misfit = later.first_misfit.map(|cell| Cell { place: (cell.place.0, cell.place.1 + line), ..cell });
+        self.first_misfit = self.first_misfit.take().or(misfit);
+    }
 }
 
 enum Start {
-    Known(u64),
+    Top,
+    Known { offset: u64, line: u64 },
     FirstLineFrom(u64),
 }
 
@@ -56,98 +80,108 @@ enum Start {
 pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
     let of_file = |(index, file)| blocks(opener, spec, file).into_iter().map(move |block| (index, block));
     let blocks: Vec<(usize, Range<u64>)> = files.iter().enumerate().flat_map(of_file).collect();
-    let (mut union, mut columns) = (Union::default(), Vec::<(String, Evidence)>::new());
-    let (mut positions, mut rows, mut reached) = (Vec::new(), 0, 0);
-    let (mut of_file, mut suspects) = (Vec::<Evidence>::new(), BTreeSet::new());
+    let (mut union, mut columns) = (Union::default(), Vec::<(String, Seen)>::new());
+    let (mut positions, mut of_file, mut rows, mut reached, mut line) = (Vec::new(), Vec::<Seen>::new(), 0, 0, 0);
     for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
         let guesses = opener.map(blocks, 2, |(index, range)| {
-            let start = if range.start == 0 { Start::Known(0) } else { Start::FirstLineFrom(range.start) };
+            let start = if range.start == 0 { Start::Top } else { Start::FirstLineFrom(range.start) };
             scan(opener, spec, files, *index, start, range.end)
         });
         for ((index, range), guess) in blocks.iter().zip(guesses) {
             let block = match guess {
                 guess if range.start == 0 => guess?,
                 Ok(guess) if guess.bytes.start == reached => guess,
-                _ => scan(opener, spec, files, *index, Start::Known(reached), range.end)?,
+                _ => scan(opener, spec, files, *index, Start::Known { offset: reached, line }, range.end)?,
             };
             let file = &mut files[*index];
-            if range.start == 0 {
-                positions = union.add(&file.path, &Vec::from_iter(block.header.iter().map(String::as_str)))?;
+            if let Some(Header { names, renamed, has_rows }) = block.header {
+                let found = Vec::from_iter(names.iter().map(String::as_str));
+                positions = union.add(&file.path, &found, has_rows, Some(renamed))?;
                 let new = positions[columns.len()..].iter().flatten();
-                columns.extend(new.map(|&position| (block.header[position].clone(), Evidence::default())));
+                columns.extend(new.map(|&position| (names[position].clone(), Seen::default())));
+                line = block.lines.start;
             }
-            of_file.resize_with(block.columns.len(), Evidence::default);
-            of_file.iter_mut().zip(block.columns).for_each(|(known, later)| known.merge(later));
-            suspects.extend(block.may_have_totals.then_some(*index));
+            of_file.resize_with(block.columns.len(), Seen::default);
+            let uncounted = line - block.lines.start;
+            of_file.iter_mut().zip(block.columns).for_each(|(known, later)| known.merge(later, uncounted));
             if range.end == u64::MAX {
-                let signs = Evidence::signs_of(of_file.iter());
-                for ((name, known), position) in columns.iter_mut().zip(&positions) {
-                    let Some(mut own) = position.map(|position| std::mem::take(&mut of_file[position])) else {
-                        continue;
-                    };
-                    if spec.declared(name).is_none() && spec.csv.decimal.is_none() {
-                        own.signs.suspect_lists(&signs);
-                    }
-                    own.signs.end_file(&signs);
-                    known.merge(own);
+                let (signs, mut of_file) = (signs_of(of_file.iter()), std::mem::take(&mut of_file));
+                for ((_, known), position) in columns.iter_mut().zip(&positions) {
+                    let Some(position) = *position else { continue };
+                    of_file[position].evidence.signs.end_file(&signs);
+                    known.merge(std::mem::take(&mut of_file[position]), 0);
                 }
             }
             if let (Layout::Records { cuts }, true) = (&mut file.layout, range.start > 0 && block.rows > 0) {
                 cuts.push(block.bytes.start);
             }
             *file.part.rows.get_or_insert(0) += block.rows;
-            (rows, reached) = (rows + block.rows, block.bytes.end);
+            (rows, reached, line) = (rows + block.rows, block.bytes.end, block.lines.end + uncounted);
         }
     }
-    let signs = Evidence::signs_of(columns.iter().map(|(_, evidence)| evidence));
-    for (name, evidence) in &mut columns {
-        if spec.declared(name).is_none() {
-            evidence.settle(&signs);
-        } else if !evidence.signs.is_settled(&signs) {
-            let file = evidence.signs.example().map_or(0, |(file, _)| file);
-            return Err(evidence.signs.refusal(&files[file].path, name));
-        }
-    }
-    columns.retain(|(name, evidence)| !name.is_empty() || !evidence.data_type().is_null());
-    let fields = columns.iter().map(|(name, evidence)| Field::new(name, evidence.data_type(), true));
-    let mut survey = Survey::new(Schema::new(Vec::from_iter(fields)), rows);
-    survey.mapping = union.into_mapping();
-    for (name, evidence) in &columns {
-        survey.doubts.extend(evidence.doubt(name, |file| files[file].path.clone(), spec.path.contains(ITERATION)));
-        survey.habits.extend(evidence.habit(spec.path.contains(ITERATION)).map(|habit| (name.clone(), habit)));
-        survey.decimal_signs.extend(evidence.signs.stored().map(|bits| (name.clone(), bits)));
-    }
-    let suspects = Vec::from_iter(suspects.into_iter().map(|index| &files[index]));
-    let found = opener.map(&suspects, 1, |file| totals::find(opener.open(file)?, spec, &survey.schema, false));
-    let mut kinds = Vec::new();
-    for (file, found) in suspects.iter().zip(found) {
-        found?.into_iter().for_each(|totals| gather(&mut kinds, &file.path, totals));
-    }
-    kinds.into_iter().for_each(|(file, totals)| doubt_totals(&mut survey.doubts, file, totals));
+    let mut survey = Survey { mapping: union.mapping, ..Survey::new(Schema::empty(), rows) };
+    settle(&mut survey, &columns, opener, spec, files)?;
     Ok(survey)
 }
 
-/// Rows with the same label and the same blanks are of one kind, which has the first file and the fields that they share.
-fn gather<'a>(kinds: &mut Vec<(&'a str, Totals)>, file: &'a str, new: Totals) {
-    fn blanks(totals: &Totals) -> impl Iterator<Item = &String> {
-        totals.fields.iter().filter(|(_, text)| text.is_empty()).map(|(column, _)| column)
-    }
-    let is_full = kinds.iter().filter(|(_, it)| it.column == new.column).count() >= MOST_DOUBTED_LABELS;
-    let is_alike =
-        |it: &Totals| it.column == new.column && it.label == new.label && (is_full || blanks(it).eq(blanks(&new)));
-    match kinds.iter_mut().find(|(_, it)| is_alike(it)) {
-        Some((_, kind)) => kind.fields.retain(|column, text| new.fields.get(column) == Some(text)),
-        None if is_full => {}
-        None => kinds.push((file, new)),
-    }
+fn signs_of<'a>(columns: impl Iterator<Item = &'a Seen>) -> Signs {
+    Signs::of_all(columns.filter(|it| it.evidence.has_numbers()).map(|it| &it.evidence.signs))
 }
 
-/// Each kind gets a doubt. They take the place of the one about the column's type, which they explain.
-fn doubt_totals(doubts: &mut Vec<Doubt>, file: &str, Totals { column, label, fields }: Totals) {
-    let refused = doubts.iter().find(|it| it.column == column).and_then(|it| it.refused);
-    let quoted = Some((label, serde_json::json!(fields).to_string()));
-    doubts.retain(|it| it.column != column || it.suspicion == Suspicion::Totals);
-    doubts.push(Doubt { column, file: file.into(), suspicion: Suspicion::Totals, refused, quoted });
+/// Gives each column its type, or an objection. One that is ambiguous is text.
+fn settle(
+    survey: &mut Survey,
+    columns: &[(String, Seen)],
+    opener: &Opener,
+    spec: &InputSpec,
+    files: &[File],
+) -> Result<()> {
+    let (signs, path_of) = (signs_of(columns.iter().map(|(_, seen)| seen)), |file: usize| files[file].path.clone());
+    let (mut fields, mut searches) = (Vec::new(), Vec::new());
+    for (name, Seen { evidence, first_misfit }) in columns {
+        let subject = Subject { column: name, path_of: &path_of };
+        let data_type = match (spec.declared(name), first_misfit) {
+            (Some(declared), Some(cell)) => Err(evidence.misfit(subject, declared, cell, &signs)),
+            (Some(declared), None) => {
+                unsettled_sign(subject, declared, &evidence.signs, &signs).map_or(Ok(declared.clone()), Err)
+            }
+            (None, _) => evidence.data_type(subject, &signs).map_err(|objection| *objection),
+        };
+        let data_type = data_type.map_err(|objection| survey.mapping.object(name, objection)).unwrap_or(DataType::Utf8);
+        if spec.declared(name).is_none() {
+            let format = evidence.date_format().filter(|_| data_type.is_temporal());
+            survey.mapping.date_formats.extend(format.map(|format| (name.clone(), format.into())));
+            if data_type.is_floating() && evidence.scales.allow_twins() {
+                searches.push((name.clone(), Twins::default()));
+            }
+        }
+        if !name.is_empty() || !data_type.is_null() {
+            fields.push(Field::new(name, data_type, true));
+        }
+    }
+    for (index, file) in files.iter().enumerate() {
+        if !Twins::are_over(&searches) {
+            Twins::search(&mut searches, Sheet::open(opener.open(file)?, spec)?, index)?;
+        }
+    }
+    for (column, twins) in &searches {
+        let objection = twins.objection(Subject { column, path_of: &path_of });
+        objection.into_iter().for_each(|objection| survey.mapping.object(column, objection));
+    }
+    survey.schema = Schema::new(fields);
+    Ok(())
+}
+
+/// The objection to a column that is known to be of this type, if its numbers could be read in two ways.
+pub(super) fn unsettled_sign(subject: Subject, data_type: &DataType, own: &Signs, input: &Signs) -> Option<Objection> {
+    let (cell, mark) = (own.example.as_ref().filter(|_| !own.is_settled(input))?, own.likely_mark(input));
+    let (other, name) = if mark == b'.' { (',', "comma") } else { ('.', "point") };
+    let otherwise = Some(format!("If the decimal sign is a {name}, `decimal: \"{other}\"`"));
+    let remedy = match own.is_mixed() {
+        true => Remedy::declaring(subject.column, DataType::Utf8),
+        false => Remedy { decimal: Some(mark), otherwise, ..Remedy::declaring(subject.column, data_type.clone()) },
+    };
+    Some(subject.objection(Ground::Unreadable, cell, "whose sign may be decimal or stand between thousands", remedy))
 }
 
 /// The last has no end, as a text may be longer than its file.
@@ -161,53 +195,57 @@ fn blocks(opener: &Opener, spec: &InputSpec, file: &File) -> Vec<Range<u64>> {
 
 fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: Start, end: u64) -> Result<Block> {
     let mut sheet = Sheet::open(opener.open(&files[index])?, spec)?;
-    let is_first = matches!(start, Start::Known(0));
-    let header = sheet.columns.iter().filter(|_| is_first).map(|(name, _)| name.clone()).collect();
+    let header = matches!(start, Start::Top).then(|| Header {
+        names: sheet.columns.iter().map(|(name, _)| name.clone()).collect(),
+        renamed: sheet.renamed(),
+        has_rows: sheet.has_rows,
+    });
     match start {
-        Start::Known(offset) => sheet.records.text.skip_to(offset),
+        Start::Top => {}
+        Start::Known { offset, line } => sheet.records.skip_to(offset, Some(line)),
         Start::FirstLineFrom(offset) => {
             sheet.records.most_record_bytes = MAX_RECORD_BYTES.min(end - offset);
             sheet.records.text.skip_to(offset - 1);
             sheet.records.text.skip_line(end)?;
+            sheet.records.next_line = Some(0);
         }
     }
     let mut uses = sheet.by_field(|column| match spec.declared(column) {
-        None => Some(Use::Infer(Evidence::default())),
+        None => Some((Use::Infer, Seen::default())),
         Some(DataType::Utf8) => None,
-        Some(declared) => Some(Use::Check(
-            Box::new(Column::new(column, declared, true)),
-            declared.is_numeric().then(Evidence::default),
-        )),
+        Some(declared) => {
+            Some((Use::Check(Column::new(column, declared, true).into(), declared.is_numeric()), Seen::default()))
+        }
     });
-    let (first, mut rows, mut watch) = (sheet.records.text.offset(), 0, totals::Watch::default());
+    let (first, first_line, mut rows) = (sheet.records.text.offset(), sheet.records.next_line.unwrap_or(0), 0);
     while sheet.advance(end)? {
-        for (at, (field, purpose)) in sheet.records.fields()?.zip(&mut uses).enumerate() {
+        let (notation, place) = (&sheet.notation, (index, sheet.records.line()));
+        for (field, purpose) in sheet.records.fields()?.zip(&mut uses) {
             match purpose {
-                Some(Use::Infer(seen)) => seen.observe(field, &sheet.notation, index, || sheet.records.is_quoted(at)),
-                Some(Use::Check(column, seen)) => {
-                    seen.iter_mut()
-                        .for_each(|seen| seen.observe_sign(sheet.notation.text(field), &sheet.notation, index));
-                    column.read(field, &sheet)?;
+                Some((Use::Infer, seen)) => seen.evidence.observe(field, notation, place),
+                Some((Use::Check(column, is_numeric), seen)) => {
+                    if column.push(field, notation).is_none() {
+                        seen.first_misfit.get_or_insert_with(|| Cell::new(place, field.trim()));
+                        seen.evidence.observe(field, notation, place);
+                    } else if *is_numeric {
+                        seen.evidence.signs.observe(undecorated(notation.text(field)).1, notation.decimals, place);
+                    }
                     (rows % BATCH_ROWS as u64 == 0).then(|| column.take());
                 }
                 None => {}
             }
         }
-        watch.observe(&sheet)?;
         rows += 1;
     }
-    let evidence = |(_, field): &(String, usize)| match uses[*field].take() {
-        Some(Use::Infer(seen) | Use::Check(_, Some(seen))) => seen,
-        _ => Evidence::default(),
-    };
-    let columns = sheet.columns.iter().map(evidence).collect();
-    Ok(Block { header, bytes: first..sheet.records.text.offset(), rows, columns, may_have_totals: watch.is_suspect() })
+    let columns = sheet.columns.iter().map(|(_, field)| uses[*field].take().map(|it| it.1).unwrap_or_default());
+    let (bytes, lines) = (first..sheet.records.text.offset(), first_line..sheet.records.next_line.unwrap_or(0));
+    Ok(Block { header, bytes, lines, rows, columns: columns.collect() })
 }
 
 /// What is done with the values in one field of each record.
 enum Use {
-    Infer(Evidence),
+    Infer,
     /// Those of a declared type are read and dropped, so that one that does not fit is found before the run begins.
-    /// Numbers still give evidence of their decimal sign.
-    Check(Box<Column>, Option<Evidence>),
+    /// If they are numbers, they still give evidence of their decimal sign.
+    Check(Box<Column>, bool),
 }

@@ -9,6 +9,8 @@ use super::gzip::{self, Gzip};
 use crate::{InputError, error::Result, store::OpenFile};
 
 const BLOCK_BYTES: u64 = 128 << 10;
+/// Of the lines that are held back in case they are the last.
+const MOST_HELD_BYTES: usize = 8 << 20;
 
 pub(super) struct Text {
     pub file: Arc<OpenFile>,
@@ -21,10 +23,13 @@ pub(super) struct Text {
     /// Where the rest of the text begins, and its first bytes.
     offset: u64,
     ahead: Bytes,
+    /// So many lines at the end are no part of the text. Those that may turn out to be them are `held` back.
+    skip_last: u64,
+    held: Vec<u8>,
 }
 
 impl Text {
-    pub fn new(file: Arc<OpenFile>, encoding: Option<&str>) -> Self {
+    pub fn new(file: Arc<OpenFile>, encoding: Option<&str>, skip_last: u64) -> Self {
         let encoding = encoding.map(|name| Encoding::for_label(name.as_bytes()).expect("the workflow was checked"));
         let gzip = gzip::is_named(&file.path).then(|| Box::new(Gzip::new(file.clone())));
         Self {
@@ -34,6 +39,8 @@ impl Text {
             unread: Some(0),
             offset: 0,
             ahead: Bytes::new(),
+            skip_last,
+            held: Vec::new(),
         }
     }
 
@@ -42,7 +49,21 @@ impl Text {
         let last_break = self.ahead.iter().rposition(|byte| matches!(byte, b'\r' | b'\n'));
         let end = last_break.filter(|_| self.unread.is_some()).unwrap_or(self.ahead.len());
         let (file, ahead) = (self.file.clone(), self.ahead.slice(..end));
-        Self { unread: None, file, gzip: None, decoder: None, offset: self.offset, ahead }
+        Self {
+            unread: None,
+            file,
+            gzip: None,
+            decoder: None,
+            offset: self.offset,
+            ahead,
+            skip_last: 0,
+            held: Vec::new(),
+        }
+    }
+
+    /// Whether all that is left is in memory.
+    pub fn is_all_read(&self) -> bool {
+        self.unread.is_none()
     }
 
     pub fn offset(&self) -> u64 {
@@ -55,6 +76,7 @@ impl Text {
             assert!(self.decoder.is_none() && self.gzip.is_none(), "only a plain file is cut");
             (self.offset, self.unread, self.ahead) =
                 (offset, (offset < self.file.bytes).then_some(offset), Bytes::new());
+            self.held.clear();
         }
     }
 
@@ -64,7 +86,8 @@ impl Text {
         while self.ahead.is_empty()
             && let Some(start) = self.unread
         {
-            self.ahead = self.next_block(start)?;
+            let block = self.next_block(start)?;
+            self.ahead = if self.skip_last == 0 { block } else { self.hold_back(&block)? };
         }
         Ok(&self.ahead)
     }
@@ -92,6 +115,24 @@ impl Text {
             self.consume((length as u64).min(end - self.offset) as usize);
         }
         Ok(())
+    }
+
+    /// Takes a block, and gives all so far but the last lines. Empty lines after those do not count.
+    fn hold_back(&mut self, block: &[u8]) -> Result<Bytes> {
+        self.held.extend_from_slice(block);
+        let mut front = self.held.trim_ascii_end();
+        for line in 0..self.skip_last {
+            if line > 0 {
+                front = front.strip_suffix(b"\n").unwrap_or(front);
+                front = front.strip_suffix(b"\r").unwrap_or(front);
+            }
+            front = &front[..memchr::memrchr2(b'\r', b'\n', front).map_or(0, |at| at + 1)];
+        }
+        let held = self.held.split_off(front.len());
+        if held.len() > MOST_HELD_BYTES {
+            return Err(InputError::unsupported(&self.file.path, "has lines that are too long for `skip_last`"));
+        }
+        Ok(std::mem::replace(&mut self.held, held).into())
     }
 
     fn next_block(&mut self, start: u64) -> Result<Bytes> {

@@ -24,8 +24,6 @@ pub(super) struct Candidates(u16);
 const BOOLEAN: u16 = 1;
 const INTEGER: u16 = 1 << 1;
 const DECIMAL: u16 = 1 << 2;
-/// A whole number of any length. Such a column is text rather than `DOUBLE`, in which two ids could become one.
-const DIGITS: u16 = 1 << 3;
 const FLOAT: u16 = 1 << 4;
 const NUMBERS: u16 = INTEGER | DECIMAL | FLOAT;
 const DATE: u16 = 1 << 5;
@@ -45,6 +43,8 @@ impl Default for Candidates {
 }
 
 impl Candidates {
+    pub const NONE: Self = Self(0);
+
     /// Those of one value in its plain form.
     pub fn of(text: &str) -> Self {
         Self(fitting(text))
@@ -62,17 +62,12 @@ impl Candidates {
         self.0 & (WITH_OFFSET | WITHOUT_OFFSET) != 0
     }
 
-    /// Whether they are numbers that no `DOUBLE` holds, or times that nanoseconds do not reach.
-    pub fn are_extreme(self) -> bool {
-        (self.has_number() && self.0 & FLOAT == 0) || (self.has_time() && self.0 & NANOSECONDS == 0)
-    }
-
     pub fn without_numbers(self) -> Self {
         Self(self.0 & !NUMBERS)
     }
 
     pub fn without_times(self) -> Self {
-        Self(self.0 & (NUMBERS | DIGITS))
+        Self(self.0 & NUMBERS)
     }
 
     pub fn union(self, other: Self) -> Self {
@@ -92,7 +87,6 @@ impl Candidates {
             set if set & DATE != 0 => DataType::Date32,
             set if set & INTEGER != 0 => DataType::Int64,
             set if set & DECIMAL != 0 => DataType::Decimal128(DECIMAL_DIGITS, 0),
-            set if set & DIGITS != 0 => DataType::Utf8,
             set if set & FLOAT != 0 => DataType::Float64,
             set if set & (MICROSECONDS | NANOSECONDS) != 0 && set & (WITH_OFFSET | WITHOUT_OFFSET) != 0 => {
                 let unit = if set & MICROSECONDS != 0 { TimeUnit::Microsecond } else { TimeUnit::Nanosecond };
@@ -105,9 +99,10 @@ impl Candidates {
 
 fn fitting(text: &str) -> u16 {
     if integer(text).is_some() {
-        INTEGER | DECIMAL | DIGITS | float(text).map_or(0, |_| FLOAT)
+        INTEGER | DECIMAL | float(text).map_or(0, |_| FLOAT)
     } else if magnitude(text).is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)) {
-        DIGITS | decimal(text).map_or(0, |_| DECIMAL) | float(text).map_or(0, |_| FLOAT)
+        // One that is too long for a decimal is an id, and as `DOUBLE`s two ids could become one.
+        decimal(text).map_or(0, |_| DECIMAL | float(text).map_or(0, |_| FLOAT))
     } else if float(text).is_some() {
         FLOAT
     } else if boolean(text).is_some() {
@@ -150,7 +145,8 @@ pub(super) fn float(text: &str) -> Option<f64> {
 }
 
 fn boolean(text: &str) -> Option<bool> {
-    [("true", true), ("false", false)].into_iter().find(|(word, _)| text.eq_ignore_ascii_case(word)).map(|pair| pair.1)
+    let words = [("true", true), ("false", false), ("t", true), ("f", false)];
+    words.into_iter().find(|(word, _)| text.eq_ignore_ascii_case(word)).map(|pair| pair.1)
 }
 
 fn date(text: &str) -> Option<i32> {

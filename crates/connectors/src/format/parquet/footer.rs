@@ -27,6 +27,8 @@ pub(crate) struct Footer {
     pub schema: Schema,
     /// With the types that the Parquet library is asked for.
     pub decoded: Schema,
+    /// See [`Columns::unsupported`].
+    pub(super) unsupported: Vec<(String, InputError)>,
     pub(super) calendar: Option<LegacyCalendar>,
     /// See [`super::fastparquet::with_nulls`].
     pub(super) marks_missing_times: bool,
@@ -82,7 +84,7 @@ impl Footer {
             if let Some(cause) = contradiction(&declared, &encoded) {
                 return Err(damaged(&cause));
             }
-            let Columns { decoded, meant: schema } = types::columns(&file.path, declared.file_metadata())?;
+            let Columns { decoded, meant: schema, unsupported } = types::columns(&file.path, declared.file_metadata())?;
             let rewritten = types::without_lossy_types(declared.file_metadata());
             let rewritten = rewritten.map_err(|error| damaged(&error))?;
             let counted = nesting::columns_needing_statistics(declared.file_metadata());
@@ -108,7 +110,17 @@ impl Footer {
             let rows = rows.ok_or_else(|| damaged(&"its counts of rows disagree"))?;
             let calendar = LegacyCalendar::of(whole);
             let marks_missing_times = super::fastparquet::has_written(whole);
-            Ok(Self { calendar, marks_missing_times, rows, schema, decoded, metadata, start, encoded: encoded.clone() })
+            Ok(Self {
+                calendar,
+                marks_missing_times,
+                rows,
+                schema,
+                decoded,
+                unsupported,
+                metadata,
+                start,
+                encoded: encoded.clone(),
+            })
         })
     }
 

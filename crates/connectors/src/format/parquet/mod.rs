@@ -24,6 +24,7 @@ mod variety;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use arrow::datatypes::{DataType, Field, Schema};
 use parking_lot::Mutex;
 
 use self::range_index::RangeIndex;
@@ -34,7 +35,7 @@ pub(crate) use self::{
 };
 use super::{Format, Opener, declared::as_declared, guarded, sandboxed, survey::FileSurvey, survey_each};
 use crate::{
-    File, InputSpec,
+    File, InputError, InputSpec,
     error::Result,
     file::Layout,
     source::{Decoder, Survey, Wanted},
@@ -58,19 +59,20 @@ impl Format for Parquet {
     }
 
     fn survey(&self, opener: &Opener, spec: &InputSpec, files: &mut [File]) -> Result<Survey> {
-        let (indexes, ranked) = (Mutex::new(BTreeSet::new()), Mutex::new(BTreeSet::new()));
+        let ranked = Mutex::new(BTreeSet::new());
         let mut survey = survey_each(opener, files, 32, |file, open| {
             let footer = Footer::read(open)?;
-            if let Some(index) = RangeIndex::of(&footer).filter(|_| footer.rows > 0) {
-                indexes.lock().insert(index.name);
-            }
             let own = categories::with_own_order(open, &footer)?;
             ranked.lock().extend(own);
             let layout = Layout::RowGroups { count: Some(footer.full_row_groups()), block_columns: Vec::new() };
-            let schema = as_declared(&file.path, &footer.schema, spec)?.into();
-            Ok(FileSurvey { schema, rows: footer.rows, layout })
+            let index = RangeIndex::of(&footer).filter(|_| footer.rows > 0);
+            let index = index.map(|index| Arc::new(Field::new(index.name, DataType::Int64, true)));
+            let schema = Schema::new(Vec::from_iter(footer.schema.fields().iter().cloned().chain(index)));
+            let schema = as_declared(&file.path, &schema, spec)?.into();
+            let refusal = |(column, error): (String, InputError)| (column, error.to_string());
+            let unsupported = footer.unsupported.into_iter().map(refusal).collect();
+            Ok(FileSurvey { schema, rows: footer.rows, layout, unsupported })
         })?;
-        indexes.into_inner().into_iter().for_each(|name| range_index::add_column(&mut survey, name));
         survey.unlike_text = ranked.into_inner().into_iter().map(baton_types::UnlikeText::ordered_category).collect();
         Ok(variety::with_guesses(survey, opener, files))
     }

@@ -2,14 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::{
-    array::{ArrayRef, Int64Array},
-    datatypes::{DataType, Field, Schema},
-};
+use arrow::array::{ArrayRef, Int64Array};
 use serde::Deserialize;
 
 use super::footer::Footer;
-use crate::source::Survey;
 
 #[derive(Deserialize)]
 struct Notes {
@@ -33,21 +29,14 @@ impl RangeIndex {
         let is_rising = index.start < index.stop;
         let length = (index.step != 0 && is_rising == (index.step > 0))
             .then(|| index.start.abs_diff(index.stop).div_ceil(index.step.unsigned_abs()));
-        (length.unwrap_or(0) == footer.rows && footer.schema.index_of(&index.name).is_err()).then_some(index)
+        (length.unwrap_or(0) == footer.rows
+            && !footer.schema.fields().iter().any(|it| it.name().eq_ignore_ascii_case(&index.name)))
+        .then_some(index)
     }
 
     /// For the rows at these positions in the file.
     pub fn values(&self, rows: Range<u64>) -> ArrayRef {
         let value = |row| self.start.wrapping_add(self.step.wrapping_mul(row as i64));
         Arc::new(Int64Array::from_iter_values(rows.map(value)))
-    }
-}
-
-/// Makes the index with this `name` the last column, unless some file stores it.
-pub(super) fn add_column(survey: &mut Survey, name: String) {
-    if !survey.schema.fields().iter().any(|field| field.name().eq_ignore_ascii_case(&name)) {
-        let index = Field::new(&name, DataType::Int64, true);
-        survey.schema = Schema::new([&survey.schema.fields()[..], &[index.into()]].concat());
-        survey.mapping.optional.insert(name);
     }
 }

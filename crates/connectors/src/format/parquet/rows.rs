@@ -22,9 +22,8 @@ use crate::{
     error::Result,
     file::Selection,
     format::{
-        Sandboxed,
-        columns::{self, check_type},
-        declared, guarded,
+        Sandboxed, columns, declared, guarded,
+        widening::{common_type, is_same, widen},
     },
     source::{Decoder, Wanted},
     split::{Piece, scale},
@@ -49,8 +48,8 @@ pub(crate) struct Rows {
     /// For each wanted column, its place in `decoded`, if the file has it.
     order: Vec<Option<usize>>,
     index: Option<RangeIndex>,
-    /// Whether a column is declared to have another type than in the file. Our own decoder's integers would not tell theirs.
-    is_retyped: bool,
+    /// For each wanted column, its type in the file if that is another. Our own decoder's integers would not tell theirs.
+    stored_types: Vec<Option<DataType>>,
     /// For each place in [`Wanted::pruned_by`], what the statistics say of each row group.
     bounds: Vec<(usize, Vec<Bounds>)>,
     spans: VecDeque<Span>,
@@ -81,18 +80,28 @@ impl Rows {
         Ok(Self { spans: [span].into(), ..Self::without_spans(file, footer, wanted)? })
     }
 
-    fn without_spans(file: Arc<OpenFile>, mut footer: Footer, wanted: Wanted) -> Result<Self> {
-        footer.calendar.take_if(|_| wanted.spec.is_literal);
-        footer.marks_missing_times &= !wanted.spec.is_literal;
+    fn without_spans(file: Arc<OpenFile>, footer: Footer, wanted: Wanted) -> Result<Self> {
         let (index, mut names) = (RangeIndex::of(&footer), columns::names(&footer.schema));
         names.extend(index.as_ref().map(|it| it.name.as_str()));
-        let positions = columns::locate(&file.path, &wanted, &names)?.into_iter();
+        let positions = columns::locate(&file.path, &wanted, &names, footer.rows > 0)?.into_iter();
         let positions = Vec::from_iter(positions.map(|at| at.filter(|&at| at < footer.schema.fields().len())));
         let declared = declared::as_declared(&file.path, &footer.schema, &wanted.spec)?;
         for (field, position) in wanted.schema.fields().iter().zip(&positions) {
             let Some(position) = *position else { continue };
-            check_type(&file.path, field, declared.field(position).data_type())?;
+            let (name, wanted, own) = (field.name(), field.data_type(), declared.field(position).data_type());
+            if own != wanted && footer.rows > 0 && common_type(wanted, own).as_ref() != Some(wanted) {
+                return Err(InputError::columns(&file.path, format!("`{name}` is {own}, not {wanted}")));
+            }
         }
+        let is_wanted = |name: &String| wanted.columns.iter().any(|&column| wanted.schema.field(column).name() == name);
+        if let Some((_, error)) = footer.unsupported.iter().find(|(name, _)| is_wanted(name)) {
+            return Err(error.clone());
+        }
+        let stored_type = |&column: &usize| {
+            let own = footer.schema.field(positions[column]?).data_type();
+            (!is_same(own, wanted.schema.field(column).data_type())).then(|| own.clone())
+        };
+        let stored_types = wanted.columns.iter().map(stored_type).collect();
         let mut decoded: Vec<usize> = wanted.columns.iter().filter_map(|&column| positions[column]).collect();
         decoded.sort_unstable();
         decoded.dedup();
@@ -106,7 +115,7 @@ impl Rows {
             end_row: 0,
             bounds: wanted.pruned_by.iter().filter_map(bounds).collect(),
             first_rows: sizes.scan(0, |next, rows| Some(std::mem::replace(next, *next + rows))).collect(),
-            is_retyped: decoded.iter().any(|&at| declared.field(at) != footer.schema.field(at)),
+            stored_types,
             file,
             footer,
             wanted,
@@ -137,33 +146,40 @@ impl Rows {
                         }
                     };
                     let Wanted { schema, columns, .. } = &self.wanted;
-                    let arrays = self.order.iter().zip(columns.iter()).map(|(&place, &column)| {
-                        let field = schema.field(column);
-                        let Some(place) = place else {
-                            return match self.index.as_ref().filter(|index| index.name == *field.name()) {
-                                Some(index) => declared::convert(
-                                    &self.file.path,
-                                    &index.values(self.end_row..self.end_row + rows as u64),
-                                    field,
-                                ),
-                                None => Ok(new_null_array(field.data_type(), rows)),
+                    let arrays = self.order.iter().zip(columns.iter()).zip(&self.stored_types).map(
+                        |((&place, &column), stored)| {
+                            let field = schema.field(column);
+                            let Some(place) = place else {
+                                return match self.index.as_ref().filter(|index| index.name == *field.name()) {
+                                    Some(index) => declared::convert(
+                                        &self.file.path,
+                                        &index.values(self.end_row..self.end_row + rows as u64),
+                                        field,
+                                    ),
+                                    None => Ok(new_null_array(field.data_type(), rows)),
+                                };
                             };
-                        };
-                        let (name, wanted, position) = (field.name(), field.data_type(), self.decoded[place]);
-                        let own = self
-                            .wanted
-                            .spec
-                            .declared(name)
-                            .map_or(wanted, |_| self.footer.schema.field(position).data_type());
-                        let array = match &decoded[place] {
-                            (array, true) if own == wanted => return Ok(array.clone()),
-                            (array, _) => finish(&self.footer, position, array, own),
-                        };
-                        let array = array.map_err(|error| {
-                            group.explain(format!("in row group {}, column `{name}`: {error}", rest.group))
-                        })?;
-                        if own == wanted { Ok(array) } else { declared::convert(&self.file.path, &array, field) }
-                    });
+                            let (name, wanted, position) = (field.name(), field.data_type(), self.decoded[place]);
+                            let own = stored.as_ref().unwrap_or(wanted);
+                            let array = match &decoded[place] {
+                                (array, true) if own == wanted => return Ok(array.clone()),
+                                (array, _) => finish(&self.footer, position, array, own),
+                            };
+                            let array = array.map_err(|error| {
+                                group.explain(format!("in row group {}, column `{name}`: {error}", rest.group))
+                            })?;
+                            match self.wanted.spec.declared(name) {
+                                _ if own == wanted => Ok(array),
+                                Some(_) => declared::convert(&self.file.path, &array, field),
+                                None => widen(&array, wanted).map_err(|error| {
+                                    InputError::columns(
+                                        &self.file.path,
+                                        format!("`{name}` is {own}, not {wanted}: {error}"),
+                                    )
+                                }),
+                            }
+                        },
+                    );
                     let arrays = arrays.collect::<Result<_>>()?;
                     return Ok(Some(columns::batch(schema, columns, arrays, rows)));
                 }
@@ -205,10 +221,11 @@ impl Rows {
             Some(reading) if self.file.is_remote() => reading.fetch.bytes().max(LEAST_BYTES),
             _ => AHEAD_BYTES,
         };
+        let may_be_flat = self.stored_types.iter().all(Option::is_none);
         while self.next.iter().map(bytes).sum::<u64>() < AHEAD_BYTES
             && let Some(span) = self.spans.pop_front()
         {
-            let reading = Reading::begin(&self.file, &self.footer, &span, &self.decoded, !self.is_retyped)?;
+            let reading = Reading::begin(&self.file, &self.footer, &span, &self.decoded, may_be_flat)?;
             self.next.push_back((span, reading));
         }
         Ok(())

@@ -28,9 +28,11 @@ pub(super) struct Columns {
     pub decoded: Schema,
     /// With a plan's types. [`convert`](super::values::convert) leads from the first to these.
     pub meant: Schema,
+    /// The columns of types that no plan has, each with the error for reading it. They pass for bytes.
+    pub unsupported: Vec<(String, InputError)>,
 }
 
-/// The columns of the file at `path`, or an error that names a column and the type for which it is refused.
+/// The columns of the file at `path`.
 pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
     let parquet = file.schema_descr();
     let plain = parquet_to_arrow_schema(parquet, None).map_err(|error| InputError::damaged(path, error))?;
@@ -41,6 +43,7 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
     })?;
     let written = written.or_else(|| fastparquet::written_schema(file));
     let (mut decoded, mut meant, mut leaves) = (Vec::new(), Vec::new(), parquet.columns());
+    let mut unsupported = Vec::new();
     for (position, (field, declared)) in plain.fields().iter().zip(parquet.root_schema().get_fields()).enumerate() {
         let own;
         (own, leaves) = leaves.split_at(count_leaves(declared));
@@ -49,17 +52,15 @@ pub(super) fn columns(path: &str, file: &FileMetaData) -> Result<Columns> {
             let in_place = schema.fields().get(position).filter(|written| written.name() == field.name());
             in_place.map(AsRef::as_ref).or_else(|| schema.field_with_name(field.name()).ok())
         });
-        let (as_decoded, as_meant) =
-            column(field.data_type(), declared, own, written, file).map_err(|unsupported| {
-                InputError::unsupported(
-                    path,
-                    format!("cannot be read: its column `{}` has {unsupported}", field.name()),
-                )
-            })?;
+        let (as_decoded, as_meant) = column(field.data_type(), declared, own, written, file).unwrap_or_else(|cause| {
+            let problem = format!("cannot be read: its column `{}` has {cause}", field.name());
+            unsupported.push((field.name().clone(), InputError::unsupported(path, problem)));
+            (field.data_type().clone(), DataType::Binary)
+        });
         decoded.push(field.as_ref().clone().with_data_type(as_decoded));
         meant.push(Field::new(field.name(), in_plan(&as_meant), true));
     }
-    Ok(Columns { decoded: Schema::new(decoded), meant: Schema::new(meant) })
+    Ok(Columns { decoded: Schema::new(decoded), meant: Schema::new(meant), unsupported })
 }
 
 fn count_leaves(declared: &Type) -> usize {

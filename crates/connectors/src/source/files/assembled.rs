@@ -63,14 +63,19 @@ pub(crate) fn decode(file: OpenFile, piece: &Piece, wanted: Wanted) -> Result<Bo
 
 fn of_folder(file: Arc<OpenFile>, piece: &Piece, wanted: Wanted) -> Result<Box<dyn Decoder>> {
     let (format, part) = (names::format_of(&piece.file.path)?, &piece.file.part);
-    if part.partition.is_empty() {
+    if part.partition.is_empty() && wanted.mapping.objections.is_empty() && wanted.spec.unread.is_empty() {
         return format::decode(format, file, piece, wanted);
     } else if part.rows.is_none() {
         shadowed::check(&piece.file, &file, &wanted)?;
     }
     let (mut stored, mut places) = (Vec::new(), Vec::new());
     for field in wanted.schema.fields() {
-        places.push(constant_in(&piece.file, field, &wanted.spec, &wanted.mapping)?.ok_or_else(|| {
+        let value =
+            match wanted.mapping.objections.contains_key(field.name()) || wanted.spec.unread.contains(field.name()) {
+                true => Some(new_null_array(field.data_type(), 1)),
+                false => constant_in(&piece.file, field, &wanted.spec, &wanted.mapping)?,
+            };
+        places.push(value.ok_or_else(|| {
             stored.push(field.clone());
             stored.len() - 1
         }));
@@ -154,7 +159,7 @@ pub(crate) fn constant_in(
 ) -> Result<Option<ArrayRef>> {
     let parse = |text: &str| match mapping.stored {
         Some(_) => parse_constant(text, field.data_type()),
-        None => parse_folder(text, field, spec),
+        None => parse_folder(text, field, spec, mapping),
     };
     let value = |(_, text): &(String, Option<String>)| match text {
         None => Ok(new_null_array(field.data_type(), 1)),
@@ -164,10 +169,10 @@ pub(crate) fn constant_in(
 }
 
 /// Unlike a CSV file, a folder can tell an empty text from NULL.
-fn parse_folder(text: &str, field: &Field, spec: &InputSpec) -> Option<ArrayRef> {
+fn parse_folder(text: &str, field: &Field, spec: &InputSpec, mapping: &ColumnMapping) -> Option<ArrayRef> {
     match field.data_type() {
         DataType::Utf8 if text.is_empty() => Some(Arc::new(StringArray::from(vec![text]))),
-        _ => format::parse_text(text, field, spec),
+        _ => format::parse_text(text, field, spec, mapping.date_formats.get(field.name())),
     }
 }
 

@@ -59,21 +59,26 @@ pub(super) fn add_columns(survey: &mut Survey, spec: &InputSpec, files: &[File])
         let values = files.iter().filter_map(|file| Some((&*file.path, file.part.partition[level].1.as_deref()?)));
         let values = Vec::from_iter(values.filter(|(_, value)| seen.insert(*value)));
         let misfit = |data_type: &DataType| {
-            values.iter().find(|(_, value)| {
-                format::parse_text(value, &Field::new(name, data_type.clone(), true), spec).is_none()
-            })
+            let field = Field::new(name, data_type.clone(), true);
+            let (path, value) =
+                values.iter().find(|(_, value)| format::parse_text(value, &field, spec, None).is_none())?;
+            Some(format::misfit_of_text(path, value, &field, spec))
         };
 
-        format::check_spelling(&files[0].path, name, fields.iter().map(|field| field.name().as_str()))?;
         let position = fields.iter().position(|field| field.name() == name).unwrap_or(fields.len());
-        let stored = fields.get(position).map(|field| field.data_type());
-        let known = spec.declared(name).or(stored.filter(|stored| !stored.is_null() && misfit(stored).is_none()));
-        let (data_type, doubt) =
-            known.map_or_else(|| format::survey_texts(name, &values, spec), |it| (it.clone(), None));
-        survey.doubts.retain(|other| other.column != name);
-        survey.doubts.extend(doubt);
-        if let Some((path, value)) = misfit(&data_type) {
-            return Err(self::misfit(path, &Field::new(name, data_type, true), value));
+        let stored = fields.get(position).map(|field| field.data_type()).filter(|stored| !stored.is_null());
+        let typed = match spec.declared(name).or(stored.filter(|stored| misfit(stored).is_none())) {
+            Some(known) => misfit(known).map_or(Ok((known.clone(), None)), Err),
+            None => format::survey_texts(name, &values, spec).map_err(|objection| *objection),
+        };
+        let mapping = &mut survey.mapping;
+        mapping.optional.remove(name);
+        mapping.objections.remove(name);
+        mapping.date_formats.remove(name);
+        let (data_type, format) = typed.map_err(|it| mapping.object(name, it)).unwrap_or((DataType::Utf8, None));
+        mapping.date_formats.extend(format.map(|format| (name.into(), format)));
+        if let Some(difference) = format::other_spelling(name, fields.iter().map(|field| field.name().as_str())) {
+            return Err(InputError::columns(&files[0].path, difference));
         }
         fields.splice(position..fields.len().min(position + 1), [Field::new(name, data_type, true).into()]);
         survey.variety.resize(fields.len(), None);

@@ -141,8 +141,10 @@ impl Folder<'_> {
         let is_as_declared = |declared: &DataType| {
             (*declared == DataType::Date32 && own.split([' ', 'T']).next() == Some(text)) || is_same(own, declared)
         };
-        let is_as_stored = || match (stored, format::survey_texts(self.column, &[(&self.file.path, own)], self.spec).0)
-        {
+        let is_as_stored = || match (
+            stored,
+            format::survey_texts(self.column, &[(&self.file.path, own)], self.spec).map_or(DataType::Utf8, |it| it.0),
+        ) {
             // Where a file tells texts from numbers, `250.1` and `250.10` are two codes.
             (DataType::Utf8, DataType::Float64) if !self.file.has_header_row() => false,
             (DataType::Utf8, DataType::Utf8) if self.file.has_header_row() && own.contains(',') => {
@@ -158,7 +160,7 @@ impl Folder<'_> {
     fn parse(&self, text: &str, data_type: &DataType) -> Option<ArrayRef> {
         let in_words = matches!(data_type, DataType::Interval(_)).then(|| clock_in_words(text)).flatten();
         let (field, text) = (Field::new(self.column, data_type.clone(), true), in_words.as_deref().unwrap_or(text));
-        let value = format::parse_text(text, &field, &self.declaring(data_type));
+        let value = format::parse_text(text, &field, &self.declaring(data_type), None);
         let value = cast(&value.unwrap_or_else(|| Arc::new(StringArray::from(vec![text]))), data_type).ok()?;
         (value.logical_null_count() == 0).then_some(value)
     }

@@ -26,6 +26,20 @@ pub(crate) fn prune_rule_columns(mut graph: Graph) -> Graph {
     graph
 }
 
+/// Leaves each rule call only the arguments whose names are in the workflow's own text of its rules.
+pub(crate) fn keep_named_columns(mut graph: Graph) -> Graph {
+    let vocabularies: Vec<_> = (0..graph.state.len()).map(|state| Vocabulary::of(&graph, state)).collect();
+    for expr in graph.nodes.iter_mut().flat_map(|node| node.relation.exprs_mut()) {
+        expr.visit_mut(&mut |part| {
+            let ExprKind::Rules(call) = &mut part.kind else { return };
+            for (argument, column) in call.arguments.iter_mut().zip(call.scope.iter()) {
+                argument.take_if(|_| vocabularies[call.state].naming(column).next().is_none());
+            }
+        });
+    }
+    graph
+}
+
 fn prune(call: &mut RuleCall, vocabulary: &Vocabulary, fixed_parts: &mut FixedParts) {
     let values: Vec<Expr> = call.arguments.iter().flatten().cloned().collect();
     assert_eq!(values.len(), call.scope.len(), "a call has all its arguments until now");
