@@ -139,14 +139,14 @@ paths:
     get:
       operationId: page
       summary: "The same, perhaps with the sinks' batches. A small sink's rows are in the page, and a large one's are listed."
-      description: "The body is `Page` of crates/protocol/src/view.rs, in postcard's encoding. It is for Baton's own clients."
+      description: "The body is `Page` of crates/protocol/src/view.rs, in MessagePack. It is for Baton's own clients."
       parameters:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/wait_ms"
         - {name: sinks, in: query, schema: {type: boolean}, description: Whether to give the sinks' batches.}
       responses:
-        "200": {description: Done., content: {application/x-postcard: {}}}
+        "200": {description: Done., content: {application/vnd.msgpack: {}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/runs/{id}/rows:
     get:
@@ -508,7 +508,7 @@ components:
     token: {type: http, scheme: bearer, description: From `baton token`.}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}
-    holder: {name: holder, in: query, schema: {type: integer}, description: "A random number of the backup's own."}
+    holder: {name: holder, in: query, required: true, schema: {type: integer}, description: "A random number of the backup's own."}
     generation: {name: generation, in: query, required: true, schema: {type: integer}, description: "That of the backup's `run`."}
     file: {name: file, in: query, required: true, schema: {type: string}, description: "`GROUP-EPOCH-VERSION-DIGEST`, of one of its `files`."}
     sink: {name: sink, in: path, required: true, schema: {type: string}}
@@ -818,13 +818,14 @@ components:
         address: {type: string}
     WorkerStatus:
       type: object
-      required: [name, machine, host, address, up, reason, draining, drained]
+      required: [name, machine, host, address, up, version, reason, draining, drained]
       properties:
         name: {type: string}
         machine: {type: string, description: Its label.}
         host: {type: string}
         address: {type: string}
         up: {type: boolean, description: Whether it answered just now.}
+        version: {type: [string, "null"], description: "If so, the number of its release."}
         reason: {type: [string, "null"], description: "Why it did not, why it is left out all the same, or for whom it keeps old files."}
         draining: {type: boolean}
         drained: {type: boolean, description: Whether it can be stopped.}

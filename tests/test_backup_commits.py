@@ -386,7 +386,7 @@ def test_an_older_backup_brings_no_deleted_run_back_for_a_later_one_with_its_id(
 def test_a_damaged_format_does_not_pass_for_that_of_a_later_release(place, old):
     old.command("backup", "--to", place)
     root = place / "backups/000001.json"
-    root.write_text(root.read_text().replace('"format":2', '"format":3'))
+    root.write_text(root.read_text().replace('"format":3', '"format":4'))
     assert "is damaged" in answer(old, "backup", "--to", place, "--keep", 1)["doubtful_backups"]["1"]
 
 

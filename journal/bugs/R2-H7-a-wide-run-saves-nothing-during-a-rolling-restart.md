@@ -1,6 +1,6 @@
 # H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart
 
-**State:** fixed, and open for workers of earlier releases. **Found by:** the round's opening check of stalls.
+**State:** fixed. Workers of earlier releases are [turned away](../one-stop.md). **Found by:** the round's opening check of stalls.
 
 **How it showed.** Iterations took 15 s, and machines were restarted one at a time. The run went on only after the last.
 
@@ -12,7 +12,6 @@ epoch is its run's 2nd, 4th, 8th... in a row without one, it stays for up to 5 m
 run that will never save holds up few restarts. The worker goes by the run's record, whichever release coordinates.
 
 **Test.** `test_a_worker_that_leaves_first_lets_its_epoch_save_a_version` in `tests/faults/test_standstills.py`.
-A worker of an earlier release has no test, as only timing would show that it stops too soon.
 
 **Cost.** A rolling restart takes about an iteration for each machine. An iteration that outlasts those 5 minutes, or the service
 manager's patience, is still lost, and so is one whose worker is of an earlier release, which stops as it always did.

@@ -11,6 +11,6 @@ need it.
 
 **Fix.** It is written from level 12 on, and a backup takes it if it is there.
 
-**Test.** `tests/faults/test_mixed_releases.py::test_an_older_worker_backs_up_all_that_a_failed_stream_needs`.
+**Test.** None any more, as those releases can no longer meet this one (`tests/faults/test_turned_away.py`).
 
 **Cost.** An iteration of a stream that fails amid an upgrade needs `--refresh` to be previewed.

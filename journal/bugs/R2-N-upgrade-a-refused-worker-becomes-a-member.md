@@ -1,6 +1,6 @@
 # N: An older worker that is turned away has made itself a member
 
-**State:** fixed for this release, and open for an older worker that keeps being restarted.
+**State:** fixed. Since 0.2.0 members are listed under keys that no earlier release writes ([one stop](../one-stop.md)).
 
 **Found by:** the second independent check of the core and the operator's tools.
 
@@ -12,8 +12,8 @@ machines, so streams waited.
 **Fix.** A worker writes its entry on the condition that the level is not a later release's (`Fleet::rewrite`). And a listed worker that does not
 answer, and has not enrolled, is listed as gone within seconds (`enrolment::withdraw`). A member whose emptied disk got the old release has enrolled, and stays one.
 
-**Test.** `tests/faults/test_turned_away.py`. Its `test_nor_does_it_count_while_it_keeps_being_restarted` is expected to fail.
+**Test.** `tests/faults/test_turned_away.py`.
 
-**Cost.** Each start of a42355aa lists it again, so under a unit that restarts it, it counts nearly all the time. The review of this fix found that.
+**Cost, before 0.2.0.** Each start of a42355aa lists it again, so under a unit that restarts it, it counts nearly all the time. The review of this fix found that.
 In one of 300 starts a42355aa also enrolled before it saw the level. Nothing tells that from a sound member that died at once, and no test can
 bring it about. The status names the machine: upgrade it, or stop and forget it.

@@ -14,7 +14,7 @@ there.
 a42355aa's. So where those look for deliveries, a page has five blank ones, whose bytes are valid with six fields and with seven. The real ones follow
 the page's end. A client reads the pages of all three releases (`protocol/src/page_form.rs`).
 
-**Test.** `tests/faults/test_mixed_releases.py::test_either_releases_client_reads_a_run_that_delivers`, with both releases, which the gate builds.
+**Test.** None any more, as those releases can no longer meet this one (`tests/faults/test_turned_away.py`).
 
 **Cost.** An earlier client's `results --json` lists the blanks under `deliveries`. Its `status` and `run` show the real ones.
 

@@ -10,6 +10,6 @@
 
 **Fix.** The level does not rise while a drained worker of an older release still answers.
 
-**Test.** `tests/faults/test_mixed_releases.py::test_the_last_older_worker_lives_to_say_that_it_is_drained`.
+**Test.** `tests/faults/test_upgrades.py::test_the_last_older_worker_lives_to_say_that_it_is_drained`.
 
 **Cost.** The upgrade ends only when that worker is stopped.

@@ -12,6 +12,6 @@ after the upgrade coordinated runs for up to 2 s before they stopped. One tercil
 **Fix.** A submission of edition 3 is stored in version 2, which a42355aa refuses. So it cannot coordinate such a run, and it never shares an epoch
 with this release.
 
-**Test.** `tests/faults/test_mixed_releases.py::test_the_release_before_computes_no_run_of_this_one`.
+**Test.** `tests/faults/test_turned_away.py::test_the_release_before_computes_no_run_of_this_one`.
 
 **Cost.** None. Runs that ab9d6347 has stored are named by their bytes, so they stay readable by a42355aa.

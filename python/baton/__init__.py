@@ -17,6 +17,8 @@ from ._run import Run
 from ._status import Delivery, Phase, Status
 from ._sweep import Sweep
 
+__version__ = "0.2.0"
+
 __all__ = [
     "BatonError",
     "Cluster",

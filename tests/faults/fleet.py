@@ -122,12 +122,15 @@ class Fleet(Client):
         for member in self.members:
             member.arguments = ["catalog", "--members", self._members]
         self.workers = [self._worker(n, f"machine-{n % machines if machines else n}") for n in range(workers + spares)]
-        binary = BATON
+        super().__init__(",".join(worker.address for worker in self.workers), workers)
+        Fleet.use_client(self, BATON)
+
+    def use_client(self, binary):
+        self.binary = binary
         if self.network.enter():
-            binary = self.folder / "baton"
-            binary.write_text(f'#!/bin/sh\nexec {shlex.join([*self.network.enter(), str(BATON)])} "$@"\n')
-            binary.chmod(0o755)
-        super().__init__(",".join(worker.address for worker in self.workers), workers, binary)
+            self.binary = self.folder / "baton"
+            self.binary.write_text(f'#!/bin/sh\nexec {shlex.join([*self.network.enter(), str(binary)])} "$@"\n')
+            self.binary.chmod(0o755)
 
     def _worker(self, number, machine):
         worker = Node(self, f"worker-{number}")

@@ -19,7 +19,12 @@ class SecuredFleet(Fleet):
         super().__init__(folder, *size, **settings)
         self.authority, self.data, self.binary = self.folder / "authority", data, self.folder / "baton"
         baton("certs", "--dir", self.authority, *(node.host for node in self.nodes))
+        self._client = BATON
         self.use_token("none-yet")
+
+    def use_client(self, binary):
+        self._client = binary
+        self.use_token(self._token)
 
     def token(self, *options, **how):
         """Waits for a worker that can say what it must name."""
@@ -35,7 +40,7 @@ class SecuredFleet(Fleet):
     def use_token(self, token):
         self._token = token
         variables = (f"{name}={value}" for name, value in self.credentials().items())
-        command = [*self.network.enter(), "env", *variables, str(BATON)]
+        command = [*self.network.enter(), "env", *variables, str(self._client)]
         self.binary.write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')
         self.binary.chmod(0o755)
 

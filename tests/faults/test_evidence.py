@@ -179,7 +179,7 @@ def test_a_drain_whose_request_has_died_halfway_does_not_keep_others_refused(tmp
     with Fleet(tmp_path, 3, members=1) as fleet:
         abandoned, leaver, last = fleet.workers
         fleet.command("status")
-        key = base64.b64encode(f"baton/value/members/{abandoned.name}".encode()).decode()
+        key = base64.b64encode(f"baton/value/workers/{abandoned.name}".encode()).decode()
         record = base64.b64decode(call_etcd(fleet, "range", {"key": key})["kvs"][0]["value"])
         # At fc3fce1 a request made two writes, and this was the first.
         write_entries(fleet, {"drains": json.dumps({abandoned.name: json.loads(record[8:-4])["life"]})})

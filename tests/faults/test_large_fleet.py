@@ -59,7 +59,7 @@ def list_drained_workers(fleet, count):
         return json.dumps(place | {"life": 0, "threads": 1, "table_bytes": 0, "draining": True})
 
     # The roster tells workers that the list has changed.
-    write_entries(fleet, {f"members/x{number}": listing(f"x{number}") for number in range(count)} | {"roster": ""})
+    write_entries(fleet, {f"workers/x{number}": listing(f"x{number}") for number in range(count)} | {"roster": ""})
 
 
 def test_a_small_run_does_not_bear_silence_for_as_long_as_the_whole_fleet_would(tmp_path):
@@ -118,7 +118,7 @@ def test_a_worker_with_a_new_disk_does_not_leave_the_recovery_to_each_retired_on
             name: {"name": name, "machine": name, "host": name, "draining": False, "silent": True} | rest
             for name in names
         }
-        entries = {f"members/{name}": json.dumps(member) for name, member in members.items()}
+        entries = {f"workers/{name}": json.dumps(member) for name, member in members.items()}
         write_entries(fleet, entries | {"roster": ""})
         kill(fleet.members)
         blank.wipe()

@@ -59,7 +59,7 @@ async fn page(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Holder {
-    holder: Option<u64>,
+    holder: u64,
 }
 
 type PinQuery = Result<Query<Holder>, QueryRejection>;

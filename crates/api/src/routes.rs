@@ -334,8 +334,8 @@ async fn page(
     let page = query?.0.read(&worker, &id).await?;
     let copy = worker.copy_identity(!page.status.unconfirmed).await?;
     let state_bytes = page.versions.iter().flat_map(|saved| &saved.state).map(|table| table.arrow.len()).sum();
-    let encoded = baton_host::in_place(state_bytes, || page.encode());
-    Ok(([(header::CONTENT_TYPE, "application/x-postcard")], [(COPY_HEADER, copy)], encoded).into_response())
+    let encoded = baton_host::in_place(state_bytes, || baton_protocol::message::encode(&[], &page));
+    Ok(([(header::CONTENT_TYPE, "application/vnd.msgpack")], [(COPY_HEADER, copy)], encoded).into_response())
 }
 
 /// A batch that a page has listed, with the run and the sink that it is of.

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Goes up when the release before would misread a backup.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// One backup.
 #[derive(Serialize, Deserialize)]
@@ -124,7 +124,6 @@ impl Place {
         Ok(match (made_at, &facts.descent) {
             _ if cluster != facts.cluster => Owner::Another,
             (Some((site, batch)), Some(descent)) if site != descent.site || !descent.includes(batch) => Owner::Another,
-            (Some(_), None) => Owner::Unknown("a worker of an earlier release cannot tell whose it is".into()),
             _ => Owner::This,
         })
     }

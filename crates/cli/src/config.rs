@@ -168,6 +168,12 @@ pub struct Config {
     #[arg(long, env = "BATON_SIMD", default_value = "avx512", help_heading = EXPERIMENTS)]
     #[arg(value_parser = one_of(&[("baseline", Level::Baseline), ("avx2", Level::Avx2), ("avx512", Level::Avx512)]))]
     simd: Level,
+    // Off by default, and it gains nothing. It spares the tests of a rolling upgrade a second build. Never turn it on in a
+    // real cluster, whose level it would raise. See journal/named-messages.md.
+    /// Whether a worker has a feature level more, and sends fields that this release does not know
+    #[arg(long, env = "BATON_POSE_AS_NEXT_RELEASE", default_value = "false", help_heading = EXPERIMENTS)]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+    pose_as_next_release: bool,
 }
 
 /// Reads the environment, once, and applies the settings that hold for the whole process.
@@ -175,6 +181,7 @@ pub fn load() -> Result<()> {
     let config = Config::from_env()?;
     config.kernels.use_everywhere();
     config.simd.use_at_most();
+    config.pose_as_next_release.then(baton_node::pose_as_next_release);
     baton_connectors::use_iceberg_catalogs(environment());
     baton_connectors::use_kafka_clusters(environment());
     CONFIG.get_or_init(|| config);

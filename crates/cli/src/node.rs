@@ -145,6 +145,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
     baton_host::make_room_for_sockets();
     let inherited = args.parent.attach()?;
     let trace = config::get().trace;
+    let earlier_format = stamp::format_of(&args.dir);
     stamp::check_format(&args.dir)?;
     let catalog_addresses = originals::addresses_in(&args.catalog);
     let originals = originals::check(&args.dir, &catalog_addresses)?;
@@ -216,7 +217,12 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         tokio::select! {
             () = stop => die_by(libc::SIGTERM),
             served = tokio::spawn(baton_api::serve(worker.clone(), guard, host_names, clients)) => Ok(served?),
-            reason = worker.until_unfit() => anyhow::bail!(reason),
+            unfit = worker.until_unfit() => {
+                if let baton_node::Unfit::EarlierWorker(_) = unfit {
+                    let _ = stamp::give_back(&args.dir, earlier_format.as_deref());
+                }
+                Err(unfit.into())
+            }
         }
     })
 }

@@ -11,11 +11,27 @@ use anyhow::{Context, Result, bail};
 /// worker or the catalog now keeps. The first never changes.
 const DISK_FORMATS: RangeInclusive<u32> = 8..=13;
 
+const FORMAT: &str = ".format=";
+
+/// The folder's format before this node has touched it, if it has one.
+pub fn format_of(dir: &Path) -> Option<String> {
+    stamps(dir, FORMAT).ok()?.pop_first()
+}
+
+/// Lets the release of that `format` open the folder again. Only for a node that has stored nothing in it.
+pub fn give_back(dir: &Path, format: Option<&str>) -> std::io::Result<()> {
+    let own = dir.join(format!("{FORMAT}{}", DISK_FORMATS.end()));
+    match format {
+        Some(format) => fs::rename(own, dir.join(format!("{FORMAT}{format}"))),
+        None => fs::remove_file(own),
+    }
+}
+
 /// For every node.
 pub fn check_format(dir: &Path) -> Result<()> {
     let (oldest, own) = DISK_FORMATS.into_inner();
     let opens = |found: &str| found.parse().is_ok_and(|found| DISK_FORMATS.contains(&found));
-    let Some(found) = other_stamp(dir, ".format=", &own.to_string(), opens)? else { return Ok(()) };
+    let Some(found) = other_stamp(dir, FORMAT, &own.to_string(), opens)? else { return Ok(()) };
     let advice = match found.parse::<u32>() {
         Ok(found) if found < oldest => {
             "Start the cluster with the release that wrote it, and fetch each run with that release's `baton results RUN \

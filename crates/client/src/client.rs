@@ -239,7 +239,10 @@ impl Client {
         request.query = vec![("sinks", read.sinks.to_string()), ("wait_ms", read.wait_ms.to_string())];
         request.query.extend(read.from.map(|from| ("from", from.to_string())));
         request.limit *= failures.min(10) + 1;
-        self.attempt_hedged((Some(id), &request), PAGE_HEDGE_DELAY, failures, Page::decode).await
+        self.attempt_hedged((Some(id), &request), PAGE_HEDGE_DELAY, failures, |bytes| {
+            baton_protocol::message::decode(bytes).ok()
+        })
+        .await
     }
 
     /// Like [`Client::call`], for a read about the whole cluster that is cheap enough to be made twice.

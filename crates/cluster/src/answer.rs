@@ -48,7 +48,7 @@ impl Cluster {
                 let is_roomy = fleet.host.disk.space().await.is_none_or(|it| it.free_bytes > it.size_bytes / 8);
                 yes_or_no(is_roomy || partial_partitions::can_keep_files(fleet).await)
             }
-            Request::HasLevel(level) => yes_or_no(level <= crate::FEATURE_LEVEL),
+            Request::HasLevel(level) => yes_or_no(level <= crate::feature_level::own_level()),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
             Request::Process if !fleet.is_listed() => Reply::No,
@@ -101,6 +101,7 @@ impl Cluster {
         let has_stalled_disk = fleet.host.disk.is_stalled();
         let partial_partitions = fleet.partial_partitions.names();
         Reply::Alive {
+            version: env!("CARGO_PKG_VERSION").into(),
             draining,
             idle,
             partial_partitions,

@@ -12,8 +12,6 @@ use tokio::time::Instant;
 use crate::{membership::Membership, mirrors::layout::PINNED};
 
 const LEASE: Duration = Duration::from_secs(20);
-/// Below this feature level, workers look for one pin of each run.
-const LEVEL_OF_HOLDERS: u16 = 12;
 
 /// By run, when this worker first saw each of its pins' revisions.
 #[derive(Default)]
@@ -21,8 +19,8 @@ pub(crate) struct Sightings(Mutex<BTreeMap<String, BTreeMap<Revision, Instant>>>
 
 impl Membership {
     /// Has the run's files kept up to this head. With no head, lets them go as far as this holder is concerned.
-    pub async fn pin(&self, id: &str, holder: Option<u64>, head: Option<FileName>) -> Result<(), Unavailable> {
-        let (catalog, key) = (&self.registry.catalog, self.pin_key(id, holder));
+    pub async fn pin(&self, id: &str, holder: u64, head: Option<FileName>) -> Result<(), Unavailable> {
+        let (catalog, key) = (&self.registry.catalog, pin_key(id, holder));
         match head {
             Some(head) => catalog.put(&key, head.to_string().into()).await,
             None => catalog.remove(&key).await,
@@ -30,16 +28,16 @@ impl Membership {
     }
 
     /// Begins the pin's lease anew, if it is still there.
-    pub async fn renew_pin(&self, id: &str, holder: Option<u64>) -> Result<(), Unavailable> {
+    pub async fn renew_pin(&self, id: &str, holder: u64) -> Result<(), Unavailable> {
         let catalog = &self.registry.catalog;
-        let Some(pin) = catalog.get(&self.pin_key(id, holder)).await? else { return Ok(()) };
+        let Some(pin) = catalog.get(&pin_key(id, holder)).await? else { return Ok(()) };
         catalog.swap(&pin.key, Some(pin.revision), pin.value).await.map(drop)
     }
 
     /// The heads of the run's pins. It removes those that have lapsed.
     pub(crate) async fn pinned(&self, id: &str) -> Result<Vec<FileName>, Unavailable> {
-        let (catalog, key, mut heads) = (&self.registry.catalog, self.pin_key(id, None), Vec::new());
-        let pins = catalog.read(&[Range::key(&key), Range::prefix(&format!("{key}/"))]).await?.concat();
+        let (catalog, mut heads) = (&self.registry.catalog, Vec::new());
+        let pins = catalog.read_one(Range::prefix(&format!("{PINNED}{id}/"))).await?;
         let before = self.pin_sightings.0.lock().remove(id).unwrap_or_default();
         for pin in pins {
             let since = before.get(&pin.revision).copied().unwrap_or_else(Instant::now);
@@ -51,11 +49,8 @@ impl Membership {
         }
         Ok(heads)
     }
+}
 
-    fn pin_key(&self, id: &str, holder: Option<u64>) -> String {
-        match holder.filter(|_| self.feature_level() >= LEVEL_OF_HOLDERS) {
-            Some(holder) => format!("{PINNED}{id}/{holder}"),
-            None => format!("{PINNED}{id}"),
-        }
-    }
+fn pin_key(id: &str, holder: u64) -> String {
+    format!("{PINNED}{id}/{holder}")
 }

@@ -3,14 +3,18 @@
 //! A release also works at the levels from [`OLDEST_LEVEL`] on, and sends and stores nothing of a level until the catalog says that
 //! the cluster has reached it. The cluster reaches a release's [`FEATURE_LEVEL`] once every member runs that release.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
-use baton_catalog::{Range, Revision, Unavailable, Watch};
+use baton_catalog::{Range, Unavailable, Watch};
+use baton_net::ONE_STOP;
 use futures::future::join_all;
+use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::{
-    Fleet,
     membership::Membership,
     message::{Reply, Request},
     mirrors::layout::LEVEL,
@@ -19,24 +23,50 @@ use crate::{
 
 /// Goes up when workers send, store or compute something that the release before does not understand.
 pub const FEATURE_LEVEL: u16 = 15;
-/// That of commit a42355aa. Commit ab9d6347 has 12, and 150da0f5 has 13.
-const OLDEST_LEVEL: u16 = 11;
+/// That of the release before, or else [`FIRST_LEVEL`].
+const OLDEST_LEVEL: u16 = FIRST_LEVEL;
+/// That of release 0.2.0. Any lower one is left by [one stop](crate::one_stop).
+pub(crate) const FIRST_LEVEL: u16 = 15;
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
-/// Why this release cannot work in a cluster of this `level`.
-pub(crate) fn unfit_for(level: u16) -> String {
-    let advice =
-        if level > FEATURE_LEVEL { "upgrade this machine" } else { "upgrade the cluster one release at a time" };
-    format!("the cluster is at feature level {level}, and this release of Baton at {FEATURE_LEVEL}; {advice}")
+static POSES_AS_NEXT_RELEASE: AtomicBool = AtomicBool::new(false);
+
+/// For tests of a rolling upgrade: this process has a level more, and its messages have fields that no one reads.
+pub fn pose_as_next_release() {
+    POSES_AS_NEXT_RELEASE.store(true, Relaxed);
 }
 
-impl Fleet {
-    /// Whether the cluster has reached this `level`. Unlike [`Membership::feature_level`] it asks the catalog, so it is
-    /// also right on a worker that has just started.
-    pub async fn has_reached(&self, level: u16) -> Result<bool, Unavailable> {
-        let entry = self.catalog.get(LEVEL).await?;
-        Ok(entry.map_or(Ok(FEATURE_LEVEL), |entry| parse(LEVEL, &entry.value))? >= level)
+/// The type of such a field. Mark it `#[serde(skip_deserializing, skip_serializing_if = "LaterField::is_absent")]`.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LaterField;
+
+impl LaterField {
+    /// Whether it is left out.
+    pub fn is_absent(&self) -> bool {
+        !POSES_AS_NEXT_RELEASE.load(Relaxed)
     }
+}
+
+/// The highest level that this process works at.
+pub(crate) fn own_level() -> u16 {
+    FEATURE_LEVEL + u16::from(POSES_AS_NEXT_RELEASE.load(Relaxed))
+}
+
+/// Why this release cannot work in a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    /// The cluster has this level, which is above this release's.
+    #[error("the cluster is at feature level {0}, and this release of Baton at {own}; upgrade this machine", own = own_level())]
+    TooOld(u16),
+    /// It has this level, which is below that of the release before.
+    #[error(
+        "the cluster is at feature level {0}, and this release of Baton at {own}; upgrade the cluster one release at a time",
+        own = own_level()
+    )]
+    TooNew(u16),
+    /// The worker with this name is running. This process has not joined, and has stored nothing.
+    #[error("{0} runs a release of Baton before 0.2.0. {ONE_STOP}")]
+    EarlierWorker(String),
 }
 
 impl Membership {
@@ -45,46 +75,34 @@ impl Membership {
         self.feature_level.load(Relaxed).max(OLDEST_LEVEL)
     }
 
-    /// The cluster's level. Until that is known to be this release's, this asks the catalog.
-    pub async fn newest_level(&self) -> Result<u16, Unavailable> {
-        if self.feature_level() < FEATURE_LEVEL {
-            self.read().await?;
-        }
-        Ok(self.feature_level())
-    }
-
-    /// Follows the cluster's level, and raises it. Returns, with the reason, if this release cannot work at that level.
-    pub async fn until_unfit(&self) -> String {
-        unfit_for(tokio::select! {
+    /// Follows the cluster's level, and raises it. Returns if this release cannot work in the cluster.
+    pub async fn until_unfit(&self) -> Unfit {
+        tokio::select! {
             biased;
-            level = self.registry.fleet.later_level.wait(|level| *level) => level,
-            level = self.follow_level() => level,
-        })
+            unfit = self.registry.fleet.unfit.wait(|unfit| unfit.clone()) => unfit,
+            unfit = self.follow_level() => unfit,
+        }
     }
 
-    async fn follow_level(&self) -> u16 {
+    async fn follow_level(&self) -> Unfit {
         let mut watch = Watch::new(self.registry.catalog.clone(), Range::key(LEVEL));
         loop {
             match self.read_and_raise().await {
-                Ok(FEATURE_LEVEL) => while watch.changed().await.is_err() {},
-                Ok(level) if !(OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) => return level,
+                Ok(level) if level == own_level() => while watch.changed().await.is_err() {},
+                Ok(level) if level > own_level() => return Unfit::TooOld(level),
+                Ok(level) if level < OLDEST_LEVEL => return Unfit::TooNew(level),
                 _ => sleep(LOOK_GAP).await,
             }
         }
     }
 
-    async fn read(&self) -> Result<Option<(u16, Revision)>, Unavailable> {
-        let Some(entry) = self.registry.catalog.get(LEVEL).await? else { return Ok(None) };
+    async fn read_and_raise(&self) -> Result<u16, Unavailable> {
+        let Some(entry) = self.registry.catalog.get(LEVEL).await? else { return Ok(own_level()) };
         let level = parse(LEVEL, &entry.value)?;
         self.feature_level.store(level, Relaxed);
-        Ok(Some((level, entry.revision)))
-    }
-
-    async fn read_and_raise(&self) -> Result<u16, Unavailable> {
-        let Some((level, revision)) = self.read().await? else { return Ok(FEATURE_LEVEL) };
-        if (OLDEST_LEVEL..FEATURE_LEVEL).contains(&level) && self.may_raise().await? {
-            self.registry.catalog.swap(LEVEL, Some(revision), FEATURE_LEVEL.to_string().into()).await?;
-            tracing::info!(level = FEATURE_LEVEL, "every worker runs this release, so the feature level is raised");
+        if (OLDEST_LEVEL..own_level()).contains(&level) && self.may_raise().await? {
+            self.registry.catalog.swap(LEVEL, Some(entry.revision), own_level().to_string().into()).await?;
+            tracing::info!(level = own_level(), "every worker runs this release, so the feature level is raised");
         }
         Ok(level)
     }
@@ -97,14 +115,13 @@ impl Membership {
             return Ok(false);
         }
         for member in staying {
-            if !matches!(fleet.call(member, &Request::HasLevel(FEATURE_LEVEL)).await, Ok(Reply::Yes)) {
+            if !matches!(fleet.call(member, &Request::HasLevel(own_level())).await, Ok(Reply::Yes)) {
                 return Ok(false);
             }
         }
         // One that has drained would stop before it could say so.
         let drained = members.iter().filter(|member| member.gone && member.draining);
-        let replies =
-            join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &Request::HasLevel(FEATURE_LEVEL))))).await;
+        let replies = join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &Request::HasLevel(own_level()))))).await;
         Ok(!replies.iter().any(|reply| matches!(reply, Ok(Reply::No))))
     }
 }

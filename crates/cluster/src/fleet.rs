@@ -24,10 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     RollCall,
-    feature_level::{FEATURE_LEVEL, unfit_for},
+    feature_level::{Unfit, own_level},
     member_list::{MEMBERS, MemberList},
     message::{Reply, Request},
     mirrors::layout::LEVEL,
+    one_stop::earlier_worker,
     partial_partitions::PartialPartitions,
     registry::parse,
     rpc::{self, Rpc},
@@ -82,8 +83,8 @@ pub struct Fleet {
     /// Where the ticks and the back-off's clock begin.
     started: Instant,
     is_listed: Shared<bool>,
-    /// The cluster's feature level, if that has kept this worker from listing itself.
-    pub(crate) later_level: Shared<Option<u16>>,
+    /// What has kept this worker from listing itself.
+    pub(crate) unfit: Shared<Option<Unfit>>,
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
@@ -148,7 +149,7 @@ impl Fleet {
             host,
             partial_partitions: PartialPartitions::default(),
             is_listed: Shared::default(),
-            later_level: Shared::default(),
+            unfit: Shared::default(),
             is_draining: false.into(),
             is_stopping: false.into(),
             is_leaving: false.into(),
@@ -280,11 +281,6 @@ impl Fleet {
         listed.draining && listed.name == self.me.name && listed.life == self.me.life
     }
 
-    /// Only those that the catalog has.
-    pub(crate) async fn listed(&self) -> Result<Vec<Member>, Unavailable> {
-        Ok(self.list.clone().read().await?.to_vec())
-    }
-
     /// Adds the members of a worker group, and drops what is left of the connections to those that have restarted. Each
     /// of these would end an epoch, and every worker has its own.
     pub fn learn(&self, members: &[Member]) {
@@ -308,7 +304,7 @@ impl Fleet {
     pub(crate) async fn join(&self) {
         let mut retry = Duration::from_millis(2);
         let mut warn_at = Instant::now() + WARNING_GAP / 6;
-        while let Err(error) = self.rewrite(&self.me.name, |it| self.me.in_place_of(it)).await {
+        while let Err(error) = self.try_to_join().await {
             if Instant::now() > warn_at {
                 tracing::warn!("this worker has not joined the cluster yet: {error}");
                 warn_at = Instant::now() + WARNING_GAP;
@@ -317,6 +313,19 @@ impl Fleet {
             retry = LONGEST_RETRY.min(retry * 2);
         }
         self.is_listed.update(|is_listed| *is_listed = true);
+    }
+
+    async fn try_to_join(&self) -> Result<(), Unavailable> {
+        match earlier_worker(self).await? {
+            Some(name) => self.stay_out(Unfit::EarlierWorker(name)).await,
+            None => self.register(&self.me).await,
+        }
+    }
+
+    /// The process is about to end.
+    async fn stay_out<T>(&self, cause: Unfit) -> T {
+        self.unfit.update(|unfit| *unfit = Some(cause));
+        std::future::pending().await
     }
 
     /// Whether the catalog has listed this process.
@@ -349,10 +358,9 @@ impl Fleet {
             let mut found = self.catalog.read(&[Range::key(&key), Range::key(LEVEL)]).await?;
             let (entry, level) = (found[0].pop(), found[1].pop());
             if let Some(later) =
-                level.as_ref().and_then(|it| parse(LEVEL, &it.value).ok()).filter(|&it| it > FEATURE_LEVEL)
+                level.as_ref().and_then(|it| parse(LEVEL, &it.value).ok()).filter(|&it| it > own_level())
             {
-                self.later_level.update(|level| *level = Some(later));
-                return Err(Unavailable(unfit_for(later)));
+                return self.stay_out(Unfit::TooOld(later)).await;
             }
             let conditions =
                 [(key.clone(), entry.as_ref().map(|it| it.revision)), (LEVEL.into(), level.map(|it| it.revision))];

@@ -15,7 +15,7 @@
 //! | `canvass` | what can be said of a run without the catalog |
 //! | `membership`, `identity`, `drains` | which cluster this worker belongs to; who may leave it |
 //! | `site`, `restoration`, `backup_pins` | whether the cluster is a copy, or restored; the files that backups are copying |
-//! | `feature_level` | how neighbouring releases work together |
+//! | `feature_level`, `one_stop` | how neighbouring releases work together; the upgrade from those before 0.2.0 |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations`, `restrictions` | what else is kept durably |
 //! | `room`, `leftovers` | when the catalog is too full for a new run, and what is then removed from it |
 //! | `pieces` | the large submissions of disk format 8 |
@@ -42,6 +42,7 @@ mod membership;
 mod message;
 mod mirrors;
 mod old_files;
+mod one_stop;
 mod orphans;
 pub mod partial_partitions;
 mod pieces;
@@ -67,7 +68,7 @@ pub use crate::{
     answer::Health,
     cluster::Cluster,
     crash_log::report_crash,
-    feature_level::FEATURE_LEVEL,
+    feature_level::{FEATURE_LEVEL, LaterField, Unfit, pose_as_next_release},
     fleet::{Fleet, machines},
     lists::Cursor,
     membership::Membership,

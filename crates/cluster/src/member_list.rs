@@ -6,7 +6,7 @@ use baton_catalog::{Catalog, MAX_OPERATIONS, Range, Revision, Unavailable};
 use baton_protocol::copies::Member;
 use parking_lot::Mutex;
 
-pub(crate) const MEMBERS: &str = "members/";
+pub(crate) const MEMBERS: &str = "workers/";
 /// Up to so many entries are not worth a second call.
 const FEW_ENTRIES: usize = 32;
 

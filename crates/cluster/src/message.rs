@@ -48,7 +48,7 @@ pub enum Request {
     Members,
     /// Gets [`Reply::Process`], or [`Reply::No`] from a worker that has yet to list itself.
     Process,
-    /// From feature level 13 on. Gets [`Reply::No`] from a worker whose disk is too full to take a file.
+    /// Gets [`Reply::No`] from a worker whose disk is too full to take a file.
     HasRoom,
 }
 
@@ -61,6 +61,8 @@ pub enum Reply {
     No,
     /// The answer to a health check.
     Alive {
+        /// The number of its release.
+        version: String,
         /// Whether the worker has been asked to hand over its work and its files.
         draining: bool,
         /// Whether it has done so.

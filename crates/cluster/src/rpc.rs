@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_host::in_place;
 use baton_net::Traffic;
-use baton_protocol::codec::{self, Malformed};
+use baton_protocol::{codec::Malformed, message};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -30,30 +30,31 @@ pub trait Rpc: Serialize + DeserializeOwned {
     }
 }
 
-/// Decodes a request, and gives the encoded reply of `answer`.
+/// Decodes a request that begins with its [`Rpc::SERVICE`], and gives the encoded reply of `answer`.
 pub async fn serve<R: Rpc, F: Future<Output = R::Reply>>(request: &[u8], answer: impl FnOnce(R) -> F) -> Bytes {
-    match in_place(request.len(), || codec::decode::<(u8, R)>(request)) {
-        Ok((_, request)) => encode_in_place(&Ok::<_, String>(answer(request).await)),
+    match in_place(request.len(), || message::decode::<R>(&request[1..])) {
+        Ok(request) => encode_in_place(&[], &Ok::<_, String>(answer(request).await)),
         Err(error) => refuse(&error.to_string()),
     }
 }
 
 /// The encoded reply to any request that cannot be served.
 pub fn refuse(cause: &str) -> Bytes {
-    codec::encode(&Err::<(), _>(cause))
+    message::encode(&[], &Err::<(), _>(cause))
 }
 
 pub(crate) fn encode<R: Rpc>(request: &R) -> Bytes {
-    encode_in_place(&(R::SERVICE, request))
+    encode_in_place(&[R::SERVICE], request)
 }
 
 /// A call may carry a file, and a file has at least one whole row.
-fn encode_in_place(value: &impl Serialize) -> Bytes {
-    in_place(codec::size(value), || codec::encode(value))
+fn encode_in_place(prefix: &[u8], value: &impl Serialize) -> Bytes {
+    let size = message::size(value);
+    in_place(size, || message::encode_sized(prefix, value, size))
 }
 
 pub(crate) fn decode_reply<R: Rpc>(reply: &[u8]) -> R::Reply {
-    in_place(reply.len(), || codec::decode(reply))
+    in_place(reply.len(), || message::decode(reply))
         .unwrap_or_else(|error: Malformed| Err(error.to_string()))
         .unwrap_or_else(R::failed)
 }

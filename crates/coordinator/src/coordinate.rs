@@ -164,6 +164,10 @@ pub(crate) async fn coordinate(
             Some(RetryableFailure::Local(ref cause)) if steps > 1 => {
                 claimed.retry_status.cause = Some(cause.as_str().into())
             }
+            Some(RetryableFailure::OtherPlan) if steps > 1 => {
+                claimed.retry_status.cause =
+                    Some("a worker has made another plan than the coordinator: is it of another release?".into());
+            }
             Some(RetryableFailure::DamagedSpill) if steps > 1 => {
                 claimed.retry_status.cause = Some("a worker cannot read back the rows that it has spilled".into());
             }

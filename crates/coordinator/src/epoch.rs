@@ -102,7 +102,7 @@ pub(crate) async fn run(
     };
     let executor = lease.service.executors.get(lease.fence);
     if let Some(executor) = executor {
-        if matches!(&outcome, Outcome::RetryableFailure(_, cause) if cause.is_other_plan()) {
+        if matches!(&outcome, Outcome::RetryableFailure(_, RetryableFailure::OtherPlan)) {
             let _ = lease.renewed_during(blocklist.other_plans.find(&lease.service.fleet, &executor)).await;
         }
         coordinating.called().into_iter().for_each(|other| executor.send(other, Body::Stop));

@@ -1,9 +1,9 @@
 //! In a rolling upgrade, the workers of the other release may plan a run differently. All of them are left out at once. To
-//! find them one by one would take a wide run hundreds of epochs.
+//! find them one by one would take a wide run hundreds of epochs. If they have more machines, one of them takes the run over.
 
 use std::collections::BTreeMap;
 
-use baton_cluster::Fleet;
+use baton_cluster::{Fleet, machines};
 use baton_protocol::copies::Member;
 use baton_runtime::{Executor, Reply, Request};
 use futures::future::join_all;
@@ -24,6 +24,12 @@ impl OtherPlans {
             }
         };
         join_all(Vec::from_iter(executor.start.worker_group.iter().map(ask))).await;
+    }
+
+    /// Those that are among the `members` and take work, if they are on more machines than the `worker_group`.
+    pub fn outnumbering<'a>(&self, members: &'a [Member], worker_group: &[Member]) -> Vec<&'a Member> {
+        let others = Vec::from_iter(members.iter().filter(|it| !it.draining && !it.has_left() && self.include(it)));
+        if machines(others.iter().copied()) > machines(worker_group) { others } else { Vec::new() }
     }
 
     pub fn include(&self, member: &Member) -> bool {

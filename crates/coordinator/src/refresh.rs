@@ -74,13 +74,9 @@ async fn fix_anew(lease: &Lease, loop_end: &LoopEnd, version: Version) -> Refres
         if let Ok(refreshed) = reply {
             return refreshed;
         }
-        // An earlier release accepts inputs that this one refuses.
-        if lease.service.membership.feature_level() >= 14 {
-            let members = fleet.known();
-            let others =
-                members.iter().filter(|it| it.name != fleet.me.name && !it.has_left() && !fleet.is_suspect(it));
-            other = others.min_by_key(|it| other.as_ref().is_some_and(|last| it.name <= last.name)).cloned();
-        }
+        let members = fleet.known();
+        let others = members.iter().filter(|it| it.name != fleet.me.name && !it.has_left() && !fleet.is_suspect(it));
+        other = others.min_by_key(|it| other.as_ref().is_some_and(|last| it.name <= last.name)).cloned();
         sleep(retry).await;
         retry = LAST_RETRY.min(retry * 2);
     }

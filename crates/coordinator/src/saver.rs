@@ -176,8 +176,6 @@ impl<'a> Saver<'a> {
 
     /// Gives the next version and the digest of its [`FailedBatches`]. Only previews need those, so the run fails without them too.
     async fn save_failed_batches(&self) -> Option<(Version, Digest)> {
-        // An older worker would leave the file out of a backup.
-        self.lease.service.fleet.has_reached(12).await.ok()?.then_some(())?;
         let (version, batches) = (self.head.version + 1, &self.loop_end.batches);
         let contents =
             stored::encode(&FailedBatches { all: batches.digest(version)?, streams: batches.take_by_input(version).0 });

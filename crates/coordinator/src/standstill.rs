@@ -15,7 +15,7 @@ const EPOCHS_PER_TURN: u64 = 3;
 pub(crate) async fn is_turn_over(lease: &Lease, cause: &RetryableFailure, lasted: Duration) -> bool {
     use RetryableFailure::{DamagedSpill, Local, Unreadable};
     // Any other cause is gone in the next epoch, or pauses the run.
-    let may_last = matches!(cause, Unreadable(_) | Local(_) | DamagedSpill) && !cause.is_other_plan();
+    let may_last = matches!(cause, Unreadable(_) | Local(_) | DamagedSpill);
     let epochs = lease.record().fruitless_epochs();
     may_last
         && epochs > 0

@@ -10,7 +10,7 @@ use baton_plan::Graph;
 use baton_protocol::{
     Version,
     checkpoint::{FileName, Head, VersionOutput},
-    cuts::{Slice, TopicCut},
+    cuts::TopicCut,
     record::RunRecord,
 };
 use baton_runtime::Fault;
@@ -27,8 +27,6 @@ use crate::{
 /// Once a cut is so late, the run's status says what it waits for.
 const SLOW_CUT: Duration = Duration::from_secs(3);
 const RETRY_GAP: Duration = Duration::from_millis(500);
-/// From this feature level on, all workers know of [`Slice::has_old_records`].
-const LEVEL_OF_OLD_RECORDS: u16 = 13;
 
 /// One epoch's way through its topics.
 #[derive(Default)]
@@ -129,14 +127,6 @@ impl Topics {
                 }
             }
         };
-        // A worker of an earlier release would take such a slice for a sign of lost records.
-        while cut.as_ref().is_ok_and(|cut| cut.partitions.iter().any(Slice::has_old_records))
-            && lease.service.membership.feature_level() < LEVEL_OF_OLD_RECORDS
-        {
-            *reason.lock() =
-                Some(format!("waiting for the upgrade of all workers, as {topic} begins with false dates"));
-            sleep(RETRY_GAP).await;
-        }
         (*reason.lock(), *known.absent.lock()) = (None, None);
         self.cutters.insert(input, cutter);
         cut

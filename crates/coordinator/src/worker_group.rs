@@ -73,7 +73,9 @@ impl Blocklist {
                     );
                 }
             }
-            RetryableFailure::Local(_) | RetryableFailure::DamagedSpill => blamed.push(&worker_group[reporter]),
+            RetryableFailure::Local(_) | RetryableFailure::OtherPlan | RetryableFailure::DamagedSpill => {
+                blamed.push(&worker_group[reporter])
+            }
             RetryableFailure::DamagedCache => self.has_damaged_cache = true,
             RetryableFailure::Overestimated => self.has_overestimated = true,
             // The reporter has already tried for many seconds.
@@ -326,7 +328,10 @@ async fn ask_in_turn(
     let is_stopping = |member: &Member| member.name == fleet.me.name && !fleet.takes_work() && !fleet.is_draining();
     let unfitness = |member: &Member| (is_stopping(member), fleet.has_stalled_disk(member), failures(member));
     let steadiest = worker_group.iter().min_by_key(|member| unfitness(member));
-    let successor = steadiest.filter(|member| unfitness(member) < unfitness(&fleet.me)).cloned();
+    let mut successor = steadiest.filter(|member| unfitness(member) < unfitness(&fleet.me)).cloned();
+    if successor.is_none() && (worker_group.len() < wanted || machines(&worker_group) < DURABLE_COPIES) {
+        successor = first_available(fleet, blocklist.other_plans.outnumbering(members, &worker_group)).await;
+    }
     // A failure in this epoch is counted on from here, and a worker's own entry may not have its machine's last one
     // yet.
     worker_group.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));

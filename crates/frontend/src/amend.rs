@@ -48,8 +48,6 @@ impl Worker {
         let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
         let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), run.graph.in_flight)).await;
         let has_batches = run.graph.inputs.iter().any(|input| input.is_stream_of_files());
-        // A worker of an earlier release could give a later amendment an earlier version.
-        let may_spare = parts.membership.feature_level() >= 13;
         let (in_flight, has_until) = (run.graph.in_flight, run.graph.until.is_some());
         let mut seen = run.record;
         loop {
@@ -82,7 +80,7 @@ impl Worker {
                 } else if record.phase.has_ended() || record.facts.stops_after.is_some() {
                     return Err(Refusal::Invalid(format!("run {id} has ended; `baton fork --state` goes on from it")));
                 }
-                let is_under_way = may_spare && record.is_iterating(has_batches, parts.fleet.host.now_ms());
+                let is_under_way = record.is_iterating(has_batches, parts.fleet.host.now_ms());
                 let Some(version) = record.version_to_amend(&known, table, in_flight, has_until, is_under_way) else {
                     return Err(Refusal::Invalid(format!(
                         "amendments of this table have restarted an iteration {MOST_LAST_RESTARTS} times, and run {id} may end with it; \

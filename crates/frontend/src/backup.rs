@@ -53,7 +53,7 @@ impl Worker {
     }
 
     /// For a run that replaces its files faster than they are copied. These stay until [`Worker::unpin`], if the pin is renewed.
-    pub async fn pin(&self, id: &str, holder: Option<u64>) -> Result<RunBackup, Refusal> {
+    pub async fn pin(&self, id: &str, holder: u64) -> Result<RunBackup, Refusal> {
         self.await_replay(id).await?;
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.existing(&entry, id).await?;
@@ -62,12 +62,12 @@ impl Worker {
     }
 
     /// See [`Worker::pin`].
-    pub async fn renew_pin(&self, id: &str, holder: Option<u64>) -> Result<(), Refusal> {
+    pub async fn renew_pin(&self, id: &str, holder: u64) -> Result<(), Refusal> {
         self.parts.membership.renew_pin(id, holder).await.map_err(unavailable)
     }
 
     /// See [`Worker::pin`].
-    pub async fn unpin(&self, id: &str, holder: Option<u64>) -> Result<(), Refusal> {
+    pub async fn unpin(&self, id: &str, holder: u64) -> Result<(), Refusal> {
         self.parts.membership.pin(id, holder, None).await.map_err(unavailable)
     }
 

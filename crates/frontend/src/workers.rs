@@ -51,7 +51,7 @@ impl Worker {
     }
 
     /// See [`Membership::until_unfit`](baton_cluster::Membership::until_unfit).
-    pub async fn until_unfit(&self) -> String {
+    pub async fn until_unfit(&self) -> baton_cluster::Unfit {
         self.parts.membership.until_unfit().await
     }
 
@@ -118,11 +118,11 @@ impl Worker {
     }
 
     async fn ping_all(&self, members: &[Member]) -> Vec<WorkerStatus> {
-        let (fleet, may_ask) = (&self.parts.fleet, self.parts.membership.newest_level().await.is_ok_and(|it| it >= 13));
+        let fleet = &self.parts.fleet;
         let ask = |member| async move {
             let reply = fleet.call(member, &Request::Ping).await;
             let has_disk = matches!(reply, Ok(Reply::Alive { has_stalled_disk: false, .. }));
-            (reply, may_ask && has_disk && matches!(fleet.call(member, &Request::HasRoom).await, Ok(Reply::No)))
+            (reply, has_disk && matches!(fleet.call(member, &Request::HasRoom).await, Ok(Reply::No)))
         };
         let replies = join_all(Vec::from_iter(members.iter().map(ask))).await;
         let mut workers = Vec::new();
@@ -130,6 +130,7 @@ impl Worker {
             workers.push(WorkerStatus {
                 up: matches!(reply, Ok(Reply::Alive { .. })),
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
+                version: if let Ok(Reply::Alive { version, .. }) = &reply { Some(version.clone()) } else { None },
                 reason: match reply {
                     Ok(Reply::Alive { has_stalled_disk: true, .. }) => Some(baton_host::stalled().to_string()),
                     Ok(Reply::Alive { awaits_rescue: true, .. }) => Some(AWAITS_RESCUE.into()),

@@ -118,28 +118,8 @@ pub(crate) enum Question {
     Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String> },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
     Check { probe: Probe, scope: Option<String> },
-    /// [`Self::Look`], at this part of a table.
-    LookAtTable(Source, TablePart, Digest),
-    /// [`Self::Pin`], of this part of a table.
-    PinTable(Source, TablePart, Digest),
     /// Which is the newest version of your copy of this table? Gets [`Answer::Newest`].
     Newest(Source),
-}
-
-impl Question {
-    fn look(sources: Vec<Source>, listings: Vec<Digest>) -> Self {
-        match &sources[..] {
-            [source @ Source { table: Some(part), .. }] => Self::LookAtTable(source.clone(), part.clone(), listings[0]),
-            _ => Self::Look { sources, listings },
-        }
-    }
-
-    fn pin(source: Source, listing: Digest) -> Self {
-        match source.table.clone() {
-            Some(part) => Self::PinTable(source, part, listing),
-            None => Self::Pin(source, listing),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,13 +165,7 @@ impl DataRoot<'_> {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }
             Question::Check { probe, scope } => Answer::Checked(inquiry::check(self, probe, scope).await),
-            Question::LookAtTable(source, part, listing) => {
-                Answer::Looked(view::look(self, &[Source { table: Some(part), ..source }], &[listing]).await)
-            }
             Question::Newest(source) => Answer::Newest(tables::newest(self, source).await),
-            Question::PinTable(source, part, voted) => {
-                pin::pin_as_voted(self, &Source { table: Some(part), ..source }, voted).await
-            }
         }
     }
 }

@@ -78,12 +78,12 @@ pub async fn survey_input(root: DataRoot<'_>, spec: &InputSpec) -> Result<Survey
         source.omitted = root.with(move |root| baton_connectors::omissible_columns(root, &largest)).await;
     }
     let is_folder = baton_connectors::needs_confirmation(root.name, spec);
-    if is_folder && own.files == Ok(Some(Vec::new())) && tables::can_vote(root, &source).await? {
+    if is_folder && own.files == Ok(Some(Vec::new())) {
         return tables::survey(root, source).await;
     }
     let surveyed = confirm(root, &source, own).await?;
     // Others may see a table where this worker sees none.
-    match is_folder && surveyed.0.table.is_some() && tables::can_vote(root, &source).await? {
+    match is_folder && surveyed.0.table.is_some() {
         true => tables::survey(root, source).await,
         false => Ok(surveyed),
     }
@@ -114,7 +114,7 @@ pub async fn pin_input(
         // A pin never gets narrower. A stream's scope goes on naming all that its parent has pinned.
         source.omitted.retain(|column| scope.omitted.contains(column));
     }
-    if snapshot.is_table_in_folder() && tables::can_vote(root, &source).await? {
+    if snapshot.is_table_in_folder() {
         return Ok((tables::pin(root, source, snapshot, origin).await?, wanted));
     }
     match origin {
@@ -201,7 +201,7 @@ pub(crate) async fn pin(root: DataRoot<'_>, vote: &Vote<'_>) -> Result<Pinned, I
     for (member, listing) in vote.winners(root) {
         let answer = match member.name == root.inputs.fleet.me.name {
             true => Some(pin_as_voted(root, source, listing).await),
-            false => root.ask(member, Question::pin(source.clone(), listing)).await,
+            false => root.ask(member, Question::Pin(source.clone(), listing)).await,
         };
         let pinned = match answer {
             Some(Answer::Pinned(pinned)) => pinned,
@@ -266,7 +266,7 @@ pub(crate) async fn narrow(
     let names = schema.fields().iter().map(|field| field.name());
     let columns = Vec::from_iter(names.filter(|name| !unread.contains(name)).cloned());
     let (spec, read, is_table) = (source.spec.clone(), columns.clone(), source.table.is_some());
-    let has_objects = snapshot.is_table_in_bucket() && tables::can_pin_objects(root, source).await?;
+    let has_objects = snapshot.is_table_in_bucket();
     let prune = move |root: &str| {
         baton_connectors::prune(root, &spec, &mut snapshot)?;
         if has_objects {

@@ -17,10 +17,6 @@ use crate::{
     view::Source,
 };
 
-/// Workers of an earlier release neither answer these questions nor read such pins.
-const FEATURE_LEVEL: u16 = 12;
-/// Nor do they read a table whose files have ETags, or tell its newest version.
-const LEVEL_OF_TAGS: u16 = 13;
 /// The client tries again after these.
 const MOST_VOTES: usize = 8;
 /// A machine that has not told its newest version by then counts as one that is ahead of all.
@@ -32,20 +28,6 @@ pub(crate) enum TablePart {
     Log,
     /// The files of this manifest.
     Files(Arc<Snapshot>),
-}
-
-/// Whether the cluster can vote on the table of this `source`.
-pub(crate) async fn can_vote(root: DataRoot<'_>, source: &Source) -> Result<bool, InputError> {
-    has_reached(root, source, FEATURE_LEVEL).await
-}
-
-/// Whether it can pin the files of such a table in a bucket.
-pub(crate) async fn can_pin_objects(root: DataRoot<'_>, source: &Source) -> Result<bool, InputError> {
-    has_reached(root, source, LEVEL_OF_TAGS).await
-}
-
-async fn has_reached(root: DataRoot<'_>, source: &Source, level: u16) -> Result<bool, InputError> {
-    root.inputs.fleet.has_reached(level).await.map_err(|error| InputError::unsettled(&source.spec.path, error))
 }
 
 /// The manifest that most machines' logs give. A vote is repeated if a commit may have come between their looks.
@@ -84,7 +66,6 @@ async fn survey_shared(root: DataRoot<'_>, source: &Source) -> Option<Surveyed> 
 
 /// The least version of a Delta table that most machines' copies have not gone beyond. So no copy that lags decides.
 async fn version_of_copies(root: DataRoot<'_>, source: &Source) -> Option<u64> {
-    has_reached(root, source, LEVEL_OF_TAGS).await.ok()?.then_some(())?;
     let (own, references) = (newest(root, source.clone()).await?, References::usual(root.inputs));
     let ask = async |member| match timeout(PATIENCE, root.ask(member, Question::Newest(source.clone()))).await {
         Ok(Some(Answer::Newest(version))) => version,

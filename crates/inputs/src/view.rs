@@ -17,8 +17,7 @@ pub(crate) struct Source {
     pub batch: Option<Version>,
     /// The columns that need not be pinned.
     pub omitted: Vec<String>,
-    /// Set once it is known to be a table with a log. A question has this beside the source.
-    #[serde(skip)]
+    /// Set once it is known to be a table with a log.
     pub table: Option<TablePart>,
 }
 

@@ -62,7 +62,8 @@ impl<'a> Vote<'a> {
     /// Whether all winners still have the listings that they voted with. Only that shows that they had them at one time.
     pub async fn still_stands(&self, root: DataRoot<'a>) -> bool {
         let stands = async |(member, voted): (&Member, Digest)| {
-            let answer = root.ask(member, Question::look(vec![self.source.clone()], vec![voted])).await;
+            let answer =
+                root.ask(member, Question::Look { sources: vec![self.source.clone()], listings: vec![voted] }).await;
             matches!(answer, Some(Answer::Looked(looks)) if looks.iter().all(|(_, listing)| *listing == voted))
         };
         join_all(Vec::from_iter(self.winners(root).into_iter().map(stands))).await.into_iter().all(|stands| stands)
@@ -104,7 +105,7 @@ impl<'a> Vote<'a> {
 /// Asks until each of the `votes` is decided, or every machine has answered or failed to. A machine gets one call for all.
 pub(crate) async fn hold<'a>(root: DataRoot<'_>, references: &'a References, votes: &mut [Vote<'a>]) {
     let (sources, listings): (Vec<_>, Vec<_>) = votes.iter().map(|it| (it.source.clone(), it.own.digest)).unzip();
-    let question = Question::look(sources, listings);
+    let question = Question::Look { sources, listings };
     let ask = async |voter: &'a Member| (voter, root.ask(voter, question.clone()).await);
     let (mut unasked, mut calls) = (references.others.iter(), FuturesUnordered::new());
     let files: usize = votes.iter().map(Vote::file_count).sum();

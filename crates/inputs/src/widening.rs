@@ -11,7 +11,7 @@ use crate::{
     DataRoot,
     pin::{list_one, narrow},
     references::References,
-    tables::{TablePart, can_vote},
+    tables::TablePart,
     view::{Source, View},
     vote::{self, Vote},
 };
@@ -25,7 +25,7 @@ pub(crate) async fn pin(root: DataRoot<'_>, source: Source, mut inherited: Snaps
     })?;
     let is_wider =
         inherited.files.iter().any(File::needs_digest) || identity(&inherited.files) != identity(&pinned.files);
-    if !is_wider || !can_vote(root, &source).await? {
+    if !is_wider {
         return Ok(pinned);
     }
     inherited.files.iter_mut().for_each(File::forget_pin);

@@ -15,8 +15,11 @@ use crate::Tag;
 const MAGIC: [u8; 6] = [PEER_BYTE, b'b', b'a', b't', b'o', b'n'];
 /// Neighbouring versions talk, so raising it ends rolling upgrades from the one before last. What they may send each other goes by
 /// the cluster's feature level.
-pub const PROTOCOL_VERSION: u16 = 12;
-const FIRST_WITH_NEIGHBOURS: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 14;
+/// That of release 0.2.0. The one before has 12, and would take 13 for a neighbour.
+const FIRST_WITH_NEIGHBOURS: u16 = 14;
+/// How a cluster gets from an earlier release to this one.
+pub const ONE_STOP: &str = "That upgrade takes one stop: stop every node, and then start them all with the new release";
 /// More than any two ids, and the numbers.
 const MAX_HELLO_BYTES: u16 = 4096;
 const CHECKSUM_BYTES: u16 = 8;
@@ -60,7 +63,9 @@ pub(crate) async fn expect(socket: &mut Socket, own_address: &str) -> Result<Hel
         return Err("the connection does not begin with Baton's hello".into());
     }
     let version = u16::from_le_bytes([fixed[6], fixed[7]]);
-    if !is_understood(version) {
+    if version < FIRST_WITH_NEIGHBOURS {
+        return Err(format!("{own_address} runs Baton 0.2.0 or later, and its caller an earlier release. {ONE_STOP}"));
+    } else if !is_understood(version) {
         return Err(format!(
             "{own_address} speaks protocol version {PROTOCOL_VERSION} and its caller version {version}; \
              run the same release of Baton on every node"

@@ -44,7 +44,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use crate::hello::PROTOCOL_VERSION;
+pub use crate::hello::{ONE_STOP, PROTOCOL_VERSION};
 use crate::{connection::Connection, failure_detector::FailureDetector, identity::Identity, pacer::Pacer};
 pub use crate::{
     error::{Cause, NetError},

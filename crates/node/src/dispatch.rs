@@ -11,8 +11,7 @@ use baton_coordinator::{CoordinatorService, DeliveredRequest, RefreshRequest};
 use baton_frontend::{ProgressRequest, Worker};
 use baton_inputs::Inputs;
 use baton_net::{Service, Tag};
-use baton_protocol::codec;
-use baton_runtime::Executors;
+use baton_runtime::{Executors, Message};
 use baton_scheduler::AdmissionQueue;
 use bytes::Bytes;
 
@@ -43,7 +42,7 @@ impl Service for Dispatcher {
     }
 
     fn message(&self, bytes: Bytes) {
-        match codec::decode(&bytes) {
+        match Message::decode(&bytes) {
             Ok(message) => self.0.get().map_or((), |services| services.executors.receive(message)),
             Err(error) => tracing::warn!(%error, "dropped a message"),
         }
@@ -71,7 +70,7 @@ impl Service for Dispatcher {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::codec::{decode, encode};
+    use baton_protocol::message::{decode, encode};
     use proptest::prelude::*;
 
     use super::Rpc;
@@ -90,22 +89,22 @@ mod tests {
         decode_as_call::<baton_frontend::ProgressRequest>(bytes);
         decode_as_call::<baton_coordinator::DeliveredRequest>(bytes);
         decode_as_call::<baton_coordinator::RefreshRequest>(bytes);
-        let _ = decode::<baton_runtime::Message>(bytes);
+        let _ = baton_runtime::Message::decode(bytes);
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
-        // Small bytes are valid tags and lengths, so they lead deep into a message.
+        // These bytes are small numbers, and begin short maps and arrays, so they lead into a message.
         #[test]
-        fn no_bytes_make_a_decoder_panic(bytes in prop::collection::vec(prop_oneof![4 => 0u8..8, 1 => any::<u8>()], 0..300)) {
+        fn no_bytes_make_a_decoder_panic(bytes in prop::collection::vec(prop_oneof![4 => 0u8..8, 2 => 0x80u8..0x84, 2 => 0x90u8..0x94, 1 => any::<u8>()], 0..300)) {
             decode_as_anything(&bytes);
         }
 
         // Random bytes never get as far as a valid schema, whose decoder is Arrow's.
         #[test]
         fn no_damage_to_an_inputs_snapshot_makes_its_decoder_panic(damage in prop::collection::vec(any::<(usize, u8)>(), 1..4)) {
-            let mut bytes = encode(&baton_connectors::pin("synthetic:claims=10", &"claims".into()).unwrap()).to_vec();
+            let mut bytes = encode(&[], &baton_connectors::pin("synthetic:claims=10", &"claims".into()).unwrap()).to_vec();
             for (position, byte) in damage {
                 let position = position % bytes.len();
                 bytes[position] = byte;

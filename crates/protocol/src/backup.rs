@@ -22,7 +22,7 @@ pub struct ClusterFacts {
     pub cluster: String,
     /// For each name, the number of its last revocation.
     pub revoked: BTreeMap<String, u64>,
-    /// A worker below feature level 12 does not tell it.
+    /// A worker tells it, and a backup does not keep it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub descent: Option<Descent>,
 }
@@ -56,7 +56,7 @@ pub struct RunBackup<R = BackedUpRecord> {
     pub files: BTreeSet<FileName>,
 }
 
-/// A run's record, and where the run has come from. An earlier release reads it as the record alone.
+/// A run's record, and where the run has come from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value")]
 pub struct BackedUpRecord {

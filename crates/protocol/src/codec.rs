@@ -1,5 +1,5 @@
-//! The binary form of messages, and of caches. Whoever carries them adds a checksum. Fields go by position, so what a later
-//! release must read is [`crate::stored`] instead.
+//! The compact form of frames of rows, of caches, and of what a worker tells its own sandboxes. Fields go by position, so whatever
+//! may gain one is a [`message`](crate::message), or is [`stored`](crate::stored).
 
 use std::io;
 
@@ -64,6 +64,20 @@ impl io::Write for Parts<'_> {
     }
 }
 
+/// Counts what is written to it.
+pub(crate) struct Length(pub usize);
+
+impl io::Write for Length {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// How many bytes [`encode`] will give. This copies none.
 pub fn size(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("our types have no form that postcard lacks")
@@ -75,19 +89,6 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         Ok((value, [])) => Ok(value),
         Ok((_, rest)) => Err(Malformed(format!("{} bytes too many", rest.len()))),
         Err(error) => Err(Malformed(error.to_string())),
-    }
-}
-
-/// For a field that was added to a released message. The wire form has no names, so it must leave the field out.
-pub(crate) mod only_in_json {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() { value.serialize(to) } else { to.serialize_unit() }
-    }
-
-    pub fn deserialize<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
-        if from.is_human_readable() { T::deserialize(from) } else { <()>::deserialize(from).map(|()| T::default()) }
     }
 }
 

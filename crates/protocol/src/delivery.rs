@@ -66,7 +66,6 @@ pub struct Delivery {
     /// How many rows of those versions a trigger has kept out of the table. `None` if the database has not said.
     pub rows_not_taken: Option<u64>,
     /// How many of their values have arrived rounded to microseconds, or with U+FFFD for U+0000. `None` if the database has not said.
-    #[serde(default, with = "crate::codec::only_in_json")]
     pub values_adjusted: Option<u64>,
 }
 

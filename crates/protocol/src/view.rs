@@ -17,9 +17,8 @@ use crate::{
 /// Every answer has this header, with [`API_VERSION`].
 pub const API_HEADER: &str = "baton-api";
 
-/// Goes up with any change to a [`Page`] or to the wire form of rows, whose encodings have no room for either side to
-/// be newer, and when a path or a field is renamed.
-pub const API_VERSION: &str = "5";
+/// Goes up when the wire form of rows changes, or a path or a field is renamed. A new field needs no new version.
+pub const API_VERSION: &str = "6";
 
 /// Every answer has this header too: the identity of the worker's cluster, if it knows that.
 pub const CLUSTER_HEADER: &str = "baton-cluster";
@@ -195,6 +194,8 @@ pub struct WorkerStatus {
     pub address: String,
     /// Whether it answered just now.
     pub up: bool,
+    /// If so, the number of its release.
+    pub version: Option<String>,
     /// Why it did not, why it is left out all the same, or for whom it keeps old files.
     pub reason: Option<String>,
     /// Whether it has been asked to hand over its work and its copies.

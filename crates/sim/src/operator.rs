@@ -93,7 +93,7 @@ pub fn is_listed(cluster: &Cluster, node: NodeId) -> bool {
 }
 
 fn entry_of(cluster: &Cluster, node: NodeId) -> Option<Member> {
-    let entry = cluster.world.catalog.lock().entries.get(&format!("members/{}", name(node))).map(|it| it.value.clone());
+    let entry = cluster.world.catalog.lock().entries.get(&format!("workers/{}", name(node))).map(|it| it.value.clone());
     entry.and_then(|value| serde_json::from_slice::<Member>(&value).ok())
 }
 

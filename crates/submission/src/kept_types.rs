@@ -13,8 +13,6 @@ pub enum KeptTypes {
     /// Each table has the types of its `start`.
     #[default]
     None,
-    /// The same. In protocol 11 a boolean has this place in a message, and this is its `true`.
-    Reserved,
     /// By table, an Arrow IPC stream without rows.
     Of(Vec<(String, Bytes)>),
 }
@@ -34,11 +32,4 @@ impl KeptTypes {
             .iter()
             .map(|(name, stream)| (name.clone(), ipc::schema_of(stream).expect("it was encoded from a schema")))
     }
-}
-
-#[test]
-fn a_boolean_of_protocol_11_keeps_no_types() {
-    use baton_protocol::codec;
-    assert_eq!(codec::encode(&KeptTypes::None), codec::encode(&false));
-    assert_eq!(codec::decode::<KeptTypes>(&codec::encode(&true)).unwrap().schemas().count(), 0);
 }

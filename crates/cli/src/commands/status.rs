@@ -155,7 +155,8 @@ fn list_runs(runs: &[RunStatus]) -> Lines {
 fn list_workers(workers: &[WorkerStatus]) -> Lines {
     let row = |worker: &WorkerStatus| {
         let reason = worker.reason.clone().unwrap_or_default();
-        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), worker.state().to_owned(), reason]
+        let (state, version) = (worker.state().to_owned(), worker.version.clone().unwrap_or_default());
+        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), state, version, reason]
     };
-    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE", "REASON"], workers.iter().map(row).collect())
+    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE", "VERSION", "REASON"], workers.iter().map(row).collect())
 }

@@ -198,7 +198,10 @@ impl LocalMirror {
         }
     }
 
-    async fn sync(&self, Batch { header, since, changes, is_all_known }: Batch) -> Result<MirrorReply, MirrorReply> {
+    async fn sync(
+        &self,
+        Batch { header, since, changes, is_all_known, .. }: Batch,
+    ) -> Result<MirrorReply, MirrorReply> {
         let Position { term, .. } = header.position;
         let admits = |rule: &Option<Mirror<String>>| rule.as_ref().is_some_and(|rule| rule.admits(term.tag));
         if !self.rule.peek(admits) {

@@ -8,7 +8,7 @@ use baton_net::Traffic;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Changes, bytes_of};
-use crate::rpc::Rpc;
+use crate::{LaterField, rpc::Rpc};
 
 /// A commit waits for a batch, so one that is no larger does not queue behind files.
 const SMALL_BYTES: usize = 256 << 10;
@@ -35,6 +35,8 @@ pub struct Batch {
     pub(crate) changes: Changes,
     /// The sender has no earlier changes, so a mirror that lacks some takes a snapshot of the catalog.
     pub(crate) is_all_known: bool,
+    #[serde(skip_deserializing, skip_serializing_if = "LaterField::is_absent")]
+    pub(crate) later: LaterField,
 }
 
 /// Whether the changes `since` one batch, as sent in this term, are all that a `copy` lacks. An unconfirmed batch of an earlier

@@ -22,7 +22,10 @@ use super::{
     layout::{REVOKED, RUNS},
     state::{GATE, Look, Pages, restarted},
 };
-use crate::fleet::{Fleet, member_key};
+use crate::{
+    fleet::Fleet,
+    one_stop::{EARLIER_MEMBERS, earlier_members},
+};
 
 const RECORDS: &str = "records-4";
 const STATES: &str = "records";
@@ -111,7 +114,8 @@ pub(crate) async fn contribute(catalog: &dyn Catalog, look: &Look, disk: &dyn Di
 
     for path in disk.list(STATES).await.map_err(unread)? {
         let Some(StateFile(_, state)) = read_sealed(disk, &path).await.map_err(unread)? else { continue };
-        let listed = BTreeSet::from_iter(catalog.revisions(&member_key("")).await?.into_iter().map(|(key, _)| key));
+        let member_key = |name: &str| format!("{EARLIER_MEMBERS}{name}");
+        let listed = BTreeSet::from_iter(catalog.revisions(EARLIER_MEMBERS).await?.into_iter().map(|(key, _)| key));
         for member in state.members.iter().filter(|member| !listed.contains(&member_key(&member.name))) {
             merge(catalog, look, &member_key(&member.name), |found| found.is_empty().then(|| json(member))).await?;
         }
@@ -154,7 +158,7 @@ pub(crate) async fn unheard(
 ) -> Result<Vec<String>, Unavailable> {
     let standings: Standings = fleet.catalog.get(STANDINGS).await?.and_then(|it| parse(&it.value)).unwrap_or_default();
     let is_witness = |it: &Member| !it.gone && standings.get(&it.name).is_none_or(|it| it.stage <= Stage::Leaving);
-    let names = fleet.listed().await?.into_iter().filter(is_witness).map(|member| member.name);
+    let names = earlier_members(&*fleet.catalog).await?.into_iter().filter(is_witness).map(|member| member.name);
     Ok(names.filter(|name| !forgotten.contains(name) && heard.iter().all(|it| it.name != *name)).collect())
 }
 
@@ -164,7 +168,7 @@ pub(crate) async fn former_members(
     marker: &[Entry],
     heard: &[Member],
 ) -> Result<Vec<Member>, Unavailable> {
-    let listed = if marker.is_empty() { Vec::new() } else { fleet.listed().await? };
+    let listed = if marker.is_empty() { Vec::new() } else { earlier_members(&*fleet.catalog).await? };
     let others = listed.into_iter().filter(|member| heard.iter().all(|it| it.name != member.name));
     Ok(others.map(|member| Member { silent: true, ..member }).collect())
 }

@@ -18,9 +18,11 @@ use super::{
     state::{Look, Pages, State, Swaps, pack, unpack},
 };
 use crate::{
+    feature_level::own_level,
     fleet::{Fleet, MEMBERS_CHANGED, machines, member_key, name_some},
     index,
     member_list::MEMBERS,
+    one_stop,
     revocations::{ending_all_tokens, in_closed_catalog},
 };
 
@@ -36,7 +38,7 @@ pub(crate) enum Attempt {
 
 /// Begins a term that is above all in these reports.
 pub(crate) async fn close(catalog: &dyn Catalog, look: &Look, reports: &Reports<String>) -> Result<(), Unavailable> {
-    let mut state = State { incarnation: look.era.incarnation, ..look.state.clone() };
+    let mut state = State { incarnation: look.era.incarnation, is_of_earlier_release: false, ..look.state.clone() };
     state.control.close(catalog.new_revision(), reports);
     Swaps::after(catalog, look).commit(state).await.map(drop)
 }
@@ -102,6 +104,7 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
     let mut swaps = Swaps::after(catalog, &look);
     if founded.is_empty() {
         relist(fleet, &mut swaps, &state, &members).await?;
+        one_stop::raise_level(catalog, &mut swaps).await?;
         // Until their first batch, disks of format 8 only look empty.
         let is_migrating = migration::has_heard_a_witness(&witnesses) && !state.has_confirmed;
         if !is_migrating && state.control.may_have_lost_batches(&reports) {
@@ -120,7 +123,11 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             let term = state.control.term;
             swaps.push(Write::put(REVOKED, ending_all_tokens(Default::default(), term), term.tag)).await?;
         }
-        swaps.put(LEVEL, crate::FEATURE_LEVEL.to_string()).await?;
+        swaps.put(LEVEL, own_level().to_string()).await?;
+    }
+    // Those that were not heard have not listed themselves.
+    for member in founded.iter().filter(|member| member.silent) {
+        swaps.put(member_key(&member.name), serde_json::to_vec(member).expect("a member is plain data")).await?;
     }
     for (key, value) in founded.iter().map(enrolment) {
         swaps.put(key, value).await?;

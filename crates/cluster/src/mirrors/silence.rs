@@ -3,8 +3,7 @@
 //! Each worker watches those after it by name, up to the first that answers. The timer decides only when that is tried. It is just
 //! as safe if the worker is alive, which then enrols again.
 //!
-//! One that falls silent before it has enrolled was never a member, and is listed as gone at once. Earlier releases list themselves
-//! even in a cluster that turns them away.
+//! One that falls silent before it has enrolled was never a member, and is listed as gone at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

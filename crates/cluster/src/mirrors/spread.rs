@@ -200,7 +200,13 @@ async fn bring_up(fleet: &Fleet, name: &str, header: &Header<String>, history: &
     let Some(member) = fleet.named(name) else { return MirrorReply::Failed("it is not listed".into()) };
     let send = async |first: usize, is_all_known| {
         let changes = history.range(first..).flat_map(|span| Changes::clone(&span.changes)).collect();
-        let batch = Batch { header: header.clone(), since: history[first].since, changes, is_all_known };
+        let batch = Batch {
+            header: header.clone(),
+            since: history[first].since,
+            changes,
+            is_all_known,
+            later: crate::LaterField,
+        };
         let reply = fleet.call(&member, &MirrorRequest::Sync(Box::new(batch))).await;
         reply.unwrap_or_else(|error| MirrorReply::Failed(error.to_string()))
     };

@@ -4,7 +4,8 @@ use baton_catalog::{Catalog, Entry, Era, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, 
 use baton_mirror::{Control, Term};
 use baton_protocol::{
     bounds::MAX_ENTRY_BYTES,
-    stored::{self, Never, Stored},
+    codec::Malformed,
+    stored::{self, Never, Older, Stored},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -32,10 +33,19 @@ pub struct State {
     pub(crate) confirmer: String,
     /// The mirrors that were sent the last batch, and so need only the next.
     pub holders: Vec<String>,
+    /// Whether a release before 0.2.0 has written it. The catalog must then be closed, as after a restart.
+    #[serde(skip)]
+    pub(crate) is_of_earlier_release: bool,
 }
 
 impl Stored for State {
     type Format8 = Never;
+    /// It differs from version 1 only in that it [shuts earlier releases out](crate::one_stop).
+    const VERSION: u8 = 2;
+
+    fn upgrade(old: Older<'_>) -> Result<Self, Malformed> {
+        Ok(Self { is_of_earlier_release: true, ..old.read()? })
+    }
 }
 
 impl State {
@@ -95,9 +105,14 @@ impl Look {
         Ok(Self::with(catalog, []).await?.0)
     }
 
+    /// Whether there is a state, and release 0.2.0 or a later one has written it.
+    pub fn has_own_state(&self) -> bool {
+        self.revision.is_some() && !self.state.is_of_earlier_release
+    }
+
     /// Whether the catalog has been closed since it last started from its disks.
     pub fn is_current(&self) -> bool {
-        self.revision.is_some() && self.state.incarnation == self.era.incarnation
+        self.has_own_state() && self.state.incarnation == self.era.incarnation
     }
 
     pub fn is_open(&self) -> bool {

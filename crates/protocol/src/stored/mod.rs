@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Digest,
-    codec::{self, Malformed},
+    codec::{self, Length, Malformed},
 };
 
 /// Begins every value. Those of [`format8`] begin with a varint in its shortest form, and this is a longer form of 0.
@@ -77,19 +77,6 @@ fn write<T: Stored, W: io::Write>(value: &T, mut to: W) -> W {
     let body = if T::HAS_NAMES { rmp_serde::encode::write_named } else { rmp_serde::encode::write };
     body(&mut to, value).expect("our types have no form that MessagePack lacks");
     to
-}
-
-struct Length(usize);
-
-impl io::Write for Length {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0 += bytes.len();
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// Reads what [`encode`] wrote, in this release or an earlier one.

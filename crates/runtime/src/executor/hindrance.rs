@@ -5,7 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_connectors::ReadDelay;
-use baton_protocol::{Rank, codec};
+use baton_protocol::Rank;
 use tokio::time::{sleep, timeout};
 
 use super::{Executor, Feedback};
@@ -27,7 +27,7 @@ pub(super) async fn report_while_planning<T>(
         None => {
             let message = Message { fence: start.fence, from, body: Body::Hindrance(hindrance) };
             let link = fleet.link(&start.worker_group[start.coordinator]);
-            link.send(message.stream(start.coordinator), &[codec::encode(&message)]);
+            link.send(message.stream(start.coordinator), &[message.encode()]);
         }
     };
     let (mut planning, mut was_hindered) = (pin!(planning), false);

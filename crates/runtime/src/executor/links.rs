@@ -22,11 +22,11 @@ impl Executor {
         let message = Message { fence: self.start.fence, from, body };
         let (stream, huge_rows) = (message.stream(to), huge_rows(&message.body));
         if hop == to && !huge_rows.is_empty() {
-            return self.link(to).send(stream, &codec::encode_sharing(&message, &huge_rows));
+            return self.link(to).send(stream, &message.encode_sharing(&huge_rows));
         }
         // No order is lost if other tasks run meanwhile: each sink has its own, and a channel stays locked.
         let is_large = matches!(message.body, Body::Sink(..)) || !huge_rows.is_empty();
-        let encoded = in_place(if is_large { codec::size(&message) } else { 0 }, || codec::encode(&message));
+        let encoded = in_place(if is_large { codec::size(&message) } else { 0 }, || message.encode());
         self.hand_on(hop, from, Forward { to, stream, message: encoded });
     }
 
@@ -57,7 +57,7 @@ impl Executor {
             return self.link(hop).send(stream, &[forward.message]);
         }
         let message = Message { fence: self.start.fence, from, body: Body::Forward(forward) };
-        self.link(hop).send(stream, &codec::encode_sharing(&message, &huge_rows(&message.body)));
+        self.link(hop).send(stream, &message.encode_sharing(&huge_rows(&message.body)));
     }
 
     pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {

@@ -17,7 +17,7 @@ use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnorder
 use super::{Executor, ahead::Begun, carried, feedback, fetch, fill::Built, stage};
 use crate::{
     memory::Keeping,
-    message::{Fault, OTHER_PLAN, Open, Supply, Work},
+    message::{Fault, Open, RetryableFailure, Supply, Work},
 };
 
 /// A version, with the only copy of its state that this worker has.
@@ -44,7 +44,7 @@ pub(super) fn open(
     Open { version, last, state: encoded_state, work }: Open,
 ) -> Result<(), Fault> {
     if work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
-        return Err(Fault::garbled(OTHER_PLAN));
+        return Err(Fault::RetryableFailure(RetryableFailure::OtherPlan));
     }
     let state = decode_state(executor, &encoded_state)?;
     let opened = Arc::new(Opened {

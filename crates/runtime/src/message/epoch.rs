@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_cluster::LaterField;
 use baton_connectors::Split;
 use baton_plan::{EdgeId, StageId, TableId, Target};
 use baton_protocol::{
     Digest, Fence, Rank, Version,
     checkpoint::{Checkpoints, FileName},
+    codec::{self, Malformed},
     frame::Frame,
+    message,
     relay::{Closing, Merged},
 };
 use bytes::Bytes;
@@ -28,7 +31,31 @@ pub struct Message {
     pub body: Body,
 }
 
+/// The first byte of a message with the names of its fields. That of one without is 0.
+const NAMED: u8 = 1;
+
 impl Message {
+    /// Its bytes, in parts. Those of its fields that are among `shared` are parts of their own, and are not copied.
+    pub fn encode_sharing(&self, shared: &[Bytes]) -> Vec<Bytes> {
+        match self.body.is_control() {
+            true => message::encode_sharing(&[NAMED], self, shared),
+            false => codec::encode_sharing(&(0u8, self), shared),
+        }
+    }
+
+    /// The same in one piece.
+    pub fn encode(&self) -> Bytes {
+        if self.body.is_control() { message::encode(&[NAMED], self) } else { codec::encode(&(0u8, self)) }
+    }
+
+    /// Reads what either has written.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        match bytes {
+            [NAMED, rest @ ..] => message::decode(rest),
+            _ => codec::decode::<(u8, Self)>(bytes).map(|(_, message)| message),
+        }
+    }
+
     /// Each channel is a stream, and so are credit, fetches, the rows of sinks, and all the rest. So a marker waits behind
     /// the rows of its own channel, and not behind those of other channels or runs.
     pub fn stream(&self, to: Rank) -> u64 {
@@ -55,15 +82,9 @@ pub struct Forward {
     pub message: Bytes,
 }
 
-/// What a [`Message`] says.
+/// What a [`Message`] says. The first variants carry rows, and go by position: see [`Body::is_control`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// The back edge: from Loop End to every worker.
-    Open(Open),
-    /// The same, to a hub: once for its whole row, with each worker's own work.
-    OpenRow(Open, Vec<(Rank, Work)>),
-    /// From Loop End: what the `Open` of that version will probably have this worker read.
-    ReadAhead(Version, Work),
     /// The next frames of one channel.
     Frames(EdgeId, Vec<Frame<Bytes>>),
     /// Against the flow of that channel: so many bytes may follow.
@@ -74,6 +95,14 @@ pub enum Body {
     Closing(EdgeId, Closing<Bytes>),
     /// From a relay to a receiver: so have those of a whole row, or all.
     Merged(EdgeId, Merged<Bytes>),
+    /// To a gateway. The envelope names the first sender.
+    Forward(Forward),
+    /// The back edge: from Loop End to every worker.
+    Open(Open),
+    /// The same, to a hub: once for its whole row, with each worker's own work.
+    OpenRow(Open, Vec<(Rank, Work)>),
+    /// From Loop End: what the `Open` of that version will probably have this worker read.
+    ReadAhead(Version, Work),
     /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of some workers.
     Checkpoint(Version, Checkpoints),
     /// To Loop End, in place of that.
@@ -84,10 +113,23 @@ pub enum Body {
     Obstacle(Option<String>),
     /// To Loop End: what the sender has long been waiting for, or that it no longer is.
     Hindrance(Option<Hindrance>),
-    /// To a gateway. The envelope names the first sender.
-    Forward(Forward),
     /// From the coordinator: the epoch is over.
     Stop,
+}
+
+impl Body {
+    /// Whether it is sent with the names of its fields. The others are many, and neither they nor their places here ever change.
+    fn is_control(&self) -> bool {
+        !matches!(
+            self,
+            Self::Frames(..)
+                | Self::Credit(..)
+                | Self::Fetch(_)
+                | Self::Closing(..)
+                | Self::Merged(..)
+                | Self::Forward(_)
+        )
+    }
 }
 
 /// What a worker has long been waiting for.
@@ -142,6 +184,9 @@ pub struct Work {
     pub columns: Vec<usize>,
     /// The newest version that every worker had finished when this one was opened.
     pub complete_through: Version,
+    /// Only tests send it.
+    #[serde(skip_deserializing, skip_serializing_if = "LaterField::is_absent")]
+    pub later: LaterField,
 }
 
 /// How far a shuffle that can be resumed has come in earlier epochs.

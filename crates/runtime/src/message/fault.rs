@@ -75,6 +75,8 @@ pub enum RetryableFailure {
     Local(String),
     /// A stage seemed to explode, so its rows were only counted. They are not too many after all.
     Overestimated,
+    /// The reporter's plan is not the coordinator's. It may be of another release.
+    OtherPlan,
 }
 
 impl Fault {
@@ -139,15 +141,7 @@ impl From<ArrowError> for Fault {
     }
 }
 
-/// Earlier releases send these words too.
-pub(crate) const OTHER_PLAN: &str = "this worker has made another plan than the coordinator: is it of another release?";
-
 impl RetryableFailure {
-    /// Whether the reporter's plan is not the coordinator's.
-    pub fn is_other_plan(&self) -> bool {
-        matches!(self, Self::Local(cause) if cause.contains(OTHER_PLAN))
-    }
-
     pub(crate) fn lost(worker: Rank, error: &baton_net::NetError) -> Self {
         Self::Lost { worker, is_dead: error.is_gone(), cause: error.to_string() }
     }

@@ -13,4 +13,3 @@ pub use self::{
     fetch::{FetchId, Fetching},
     sink::{Offer, Offers, Shipment, SinkStep, Sorted, Splitters},
 };
-pub(crate) use fault::OTHER_PLAN;

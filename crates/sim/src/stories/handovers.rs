@@ -98,7 +98,7 @@ async fn begin_drain(cluster: &Cluster) {
         entry.value = serde_json::to_vec(&member).expect("a member is plain data").into();
         entry.revision = entry.revision.wrapping_add(1);
     };
-    cluster.world.catalog.lock().entries.entry(format!("members/{}", name(HOLDER))).and_modify(mark);
+    cluster.world.catalog.lock().entries.entry(format!("workers/{}", name(HOLDER))).and_modify(mark);
     let answer = ask(cluster, HOLDER, async |worker| worker.workers().await).await;
     assert!(matches!(&answer, Some(Ok(workers)) if workers[HOLDER].draining), "the holder has answered {answer:?}");
 }

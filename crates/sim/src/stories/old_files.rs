@@ -56,7 +56,7 @@ pub async fn beside_a_lost_newcomer(cluster: Arc<Cluster>, seed: u64) {
     let (_stream, run) = stream_up_to(&cluster, seed, 3).await;
     sleep(AT_REST).await;
     let newcomer = cluster.add(4);
-    while !world.catalog.lock().entries.contains_key(&format!("members/{}", name(newcomer))) {
+    while !world.catalog.lock().entries.contains_key(&format!("workers/{}", name(newcomer))) {
         sleep(Duration::from_millis(1)).await;
     }
     cluster.lose(newcomer);

@@ -167,7 +167,7 @@ impl World {
 #[async_trait]
 impl Catalog for Process {
     async fn read(&self, ranges: &[Range]) -> Result<Vec<Vec<Entry>>, Unavailable> {
-        if ranges.contains(&Range::prefix("members/")) {
+        if ranges.contains(&Range::prefix("workers/")) {
             *self.world.catalog.lock().member_reads.entry(self.id.node).or_default() += 1;
         }
         let ranges = ranges.to_vec();
