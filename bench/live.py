@@ -64,6 +64,9 @@ sinks:
 PRODUCERS = 4
 TICK_S = 0.005
 BATCHES_PER_SECOND = 4
+# The batches of these first seconds are empty, while the producers start.
+LEAD_S = 6
+LEAD = LEAD_S * BATCHES_PER_SECOND
 
 
 def rest_of_claim(chance: random.Random) -> bytes:
@@ -136,25 +139,30 @@ def processor_time(pids: list[int]) -> float:
 
 def play(folder: Path, broker: Kafka, database: Postgres, fleet: Fleet, options: argparse.Namespace) -> None:
     broker.create(options.partitions, "claims")
-    start, last, claims = int(time.time()) + 6, options.seconds * BATCHES_PER_SECOND, options.rate * options.seconds
-    values = datetime.fromtimestamp(start, UTC).isoformat(), "rejects: bad" * options.rejects, last + 8
+    start, last, claims = (
+        int(time.time()) + LEAD_S,
+        options.seconds * BATCHES_PER_SECOND,
+        options.rate * options.seconds,
+    )
+    values = datetime.fromtimestamp(start - LEAD_S, UTC).isoformat(), "rejects: bad" * options.rejects, LEAD + last + 8
     (workflow := folder / "live.yaml").write_text(WORKFLOW % values + "  bad: {from: bad}" * options.rejects)
     run = fleet.submit(workflow, folder)
     with ProcessPoolExecutor(PRODUCERS, get_context("spawn")) as processes, ThreadPoolExecutor() as threads:
         producers = [processes.submit(produce, broker.address, it, start, options) for it in range(PRODUCERS)]
-        seen = threads.submit(watch, database, last + 8)
+        seen = threads.submit(watch, database, LEAD + last + 8)
         if options.kill_every:
             kill_machines(fleet, run, start, options)
         print(f"the producers were at most {max(it.result() for it in producers) * 1000:.0f} ms behind")
-    cuts = [json.loads(line) for line in fleet.command("show", run, "--cuts", "--json").stdout.splitlines()][:last]
+    cuts = [json.loads(line) for line in fleet.command("show", run, "--cuts", "--json").stdout.splitlines()]
+    cuts, times = cuts[LEAD:][:last], seen.result()[LEAD:]
     for since, key in [("its cut", "at_ms"), ("its end by the clock", "until_ms")]:
-        ms = sorted(1000 * at - cut[key] for at, cut in zip(seen.result()[:last], cuts, strict=True))
+        ms = sorted(1000 * at - cut[key] for at, cut in zip(times[:last], cuts, strict=True))
         print(
             f"a batch, from {since}: median {ms[last // 2]:.0f}, p99 {ms[last * 99 // 100]:.0f}, most {ms[-1]:.0f} ms"
         )
     if options.kill_every:
         late, each = (
-            [1000 * at - cut["until_ms"] for at, cut in zip(seen.result(), cuts, strict=False)],
+            [1000 * at - cut["until_ms"] for at, cut in zip(times, cuts, strict=False)],
             options.kill_every * BATCHES_PER_SECOND,
         )
         print("the most around each kill:", *(f"{max(late[it : it + each]):.0f}" for it in range(0, last, each)))
@@ -167,7 +175,7 @@ def play(folder: Path, broker: Kafka, database: Postgres, fleet: Fleet, options:
         subprocess.run(["taskset", "-apc", cores, str(pid)], capture_output=True)
     began, used = time.monotonic(), (processor_time(workers), processor_time([broker.process.pid]))
     fleet.submit(workflow, folder)
-    watch(database, 2 * (last + 8))
+    watch(database, 2 * (LEAD + last + 8))
     seconds = time.monotonic() - began
     costs = [
         (processor_time(it) - then) / claims * 1e6

@@ -659,6 +659,17 @@ components:
         refreshes: {type: array, items: {$ref: "#/components/schemas/RefreshedInput"}}
         parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
         cuts: {type: array, items: {$ref: "#/components/schemas/TopicCut"}, description: Those of the newest 20 saved versions.}
+        offsets:
+          type: array
+          description: What it has read of each topic, in the saved versions that it still has.
+          items:
+            type: object
+            properties:
+              input: {type: string}
+              first_version: {type: integer}
+              last_version: {type: integer}
+              start: {type: array, items: {type: integer}, description: "For each partition, the first offset."}
+              end: {type: array, items: {type: integer}, description: The one after the last.}
         given_state: {type: array, items: {type: string}, description: The state tables whose rows it was given when it was forked.}
         amendments: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
     RefreshedInput:
@@ -787,7 +798,7 @@ components:
               start: {type: integer, description: The first offset.}
               end: {type: integer, description: The one after the last.}
               records: {type: integer, description: How many of those have a committed record.}
-              dated_ahead: {type: integer, description: How many of those were dated over an hour ahead.}
+              dated_ahead: {type: integer, description: How many of those were dated too far ahead to end the batch.}
               bytes: {type: integer}
               digest: {type: string, description: "Of the records' offsets, timestamps and values."}
               after: {type: [object, "null"], description: "The `offset` and `digest` of the last committed record before these."}

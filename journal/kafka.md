@@ -37,6 +37,8 @@ A partition is never taken to be idle because nothing arrives. After the grace t
 
 ## False dates
 
+This was the first rule. [A later one](kafka-starts-and-dates.md) has replaced it.
+
 Kafka does not keep when a record came, unless the topic has `message.timestamp.type=LogAppendTime`, which allows no false date. Take a run that is down from 10:00 to 13:00,
 and a record dated 12:00. The topic has the same bytes whether it was sent at 12:00 or at 10:00, and so it has with any records behind it, as those may be late. So only two of these can hold:
 

@@ -5,7 +5,7 @@ import pytest
 import oracle
 from harness import ROOT, Cluster, claims_data
 from harness.command import TARGET
-from harness.s3 import S3, Proxy
+from harness.s3 import S3, Proxy, keep_off_aws
 
 # With this limit some channels stay quiet and some go direct, even on this little data.
 # Its runs also leave their random plans for cheaper ones, if they last long enough.
@@ -23,6 +23,7 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
+    config.add_cleanup(keep_off_aws().close)
     config.addinivalue_line("markers", "alone: takes so much memory that `scripts/test` runs one such test at a time")
     config.addinivalue_line("markers", "two_survivors: two machines carry on, so the fleet has no spare machines")
     config.addinivalue_line("markers", "quiet: computes against the clock, so `scripts/test` runs nothing beside it")
@@ -108,6 +109,14 @@ def claims(cache):
 def s3():
     with S3() as s3:
         yield s3
+
+
+@pytest.fixture
+def in_bucket(s3, tmp_path):
+    """The arguments that name a workflow and its data."""
+    s3.client.put_object(Bucket=(bucket := s3.new_bucket()), Key="t/a.csv", Body=b"id\n1\n")
+    (tmp_path / "all.yaml").write_text("inputs: {t: t/}\nloop: {iterations: 1}\nsinks: {t: {from: t}}")
+    return [tmp_path / "all.yaml", "--data", f"s3://{bucket}"]
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 """A store's refusal that passes costs only time, and one that lasts gives its cause at once."""
 
-import pytest
 from botocore.retries import standard
 
 from harness import Cluster, Processes, baton
@@ -30,34 +29,26 @@ LASTING = {
 }
 
 
-@pytest.fixture
-def source(s3, tmp_path):
-    """The arguments that name a workflow and its data."""
-    s3.client.put_object(Bucket=(bucket := s3.new_bucket()), Key="t/a.csv", Body=b"id\n1\n")
-    (tmp_path / "all.yaml").write_text("inputs: {t: t/}\nloop: {iterations: 1}\nsinks: {t: {from: t}}")
-    return [tmp_path / "all.yaml", "--data", f"s3://{bucket}"]
-
-
-def test_what_passes_is_tried_again_for_a_listing_a_head_and_a_read(s3, source):
+def test_what_passes_is_tried_again_for_a_listing_a_head_and_a_read(s3, in_bucket):
     with Proxy(s3) as proxy:
         for refusal in PASSING:
             left = dict.fromkeys([("GET", True), ("HEAD", False), ("GET", False)], refusal)
             proxy.fault = lambda method, path, left=left: left.pop((method, "list-type" in path), None)
-            baton("check", *source, env=Processes(**proxy.environment).env)
+            baton("check", *in_bucket, env=Processes(**proxy.environment).env)
             assert not left, refusal
 
 
-def test_what_lasts_refuses_a_submission_with_its_cause_and_its_remedy(s3, source, tmp_path):
+def test_what_lasts_refuses_a_submission_with_its_cause_and_its_remedy(s3, in_bucket, tmp_path):
     with Proxy(s3) as proxy, Cluster(tmp_path / "cluster", 3, **proxy.environment) as cluster:
         for refusal, remedy in LASTING.items():
             proxy.fault = lambda *_, refusal=refusal: refusal
-            said = cluster.command("submit", *source, check=False).output
+            said = cluster.command("submit", *in_bucket, check=False).output
             assert f"{refusal[1]}; " in said and remedy in said and TOKEN not in said
             assert "may or may not" not in said
 
 
-def test_so_does_a_certificate_that_the_workers_do_not_trust(s3, source, tmp_path):
+def test_so_does_a_certificate_that_the_workers_do_not_trust(s3, in_bucket, tmp_path):
     make_certificate(tmp_path, "store")
     with Proxy(s3, tmp_path / "store") as proxy, Cluster(tmp_path / "cluster", 2, **proxy.environment) as cluster:
-        said = cluster.command("submit", *source, check=False).output
+        said = cluster.command("submit", *in_bucket, check=False).output
         assert "SSL_CERT_FILE" in said and "may or may not" not in said

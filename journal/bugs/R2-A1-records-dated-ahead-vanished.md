@@ -23,3 +23,5 @@ A run without `rejects` fails for it, unless a record that is over an hour older
 
 **Attempts that failed.** To have the reader tell the old records by their dates alone [lost late ones](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md).
 To keep only those that batch 0 ends with lost all that had one late record behind them.
+
+**Since then.** That code has given way to [a fixed start](../kafka-starts-and-dates.md), and the test is `test_in_any_order_each_record_from_the_start_on_is_one_row`.

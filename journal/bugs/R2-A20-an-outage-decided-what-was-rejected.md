@@ -1,6 +1,6 @@
 # R2-A20: An outage decided whether a record was rejected
 
-**State:** fixed for a record that was there in time, unless the outage lasts until half an hour before its date. No fix is possible for the rest.
+**State:** fixed by another rule: no date makes a reject. See [a fixed start](../kafka-starts-and-dates.md).
 
 **Found by** the round's opening check of the connectors.
 
@@ -25,3 +25,5 @@ are those behind it. A run that ends before that batch reads neither. [kafka.md]
 
 **Attempts that failed.** To take the records behind it as evidence. That also found some false dates after a long outage, but
 [rejected true ones](R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md).
+
+**Since then.** `tests/kafka/test_outages.py::test_after_three_hours_each_record_is_a_row_whatever_its_date` replaces the tests above. An outage may still change the batch of a record that is early or late, as no rule can prevent.

@@ -1,6 +1,6 @@
 # R2-A6: A `from` whose records had been removed was accepted
 
-**State:** fixed as far as the brokers tell. No fix is possible for the rest.
+**State:** fixed as far as the brokers tell. The rest is a limit of Kafka, which the manual states.
 
 **Found by** the round's opening check of the connectors.
 
@@ -19,3 +19,5 @@ in the past is refused. So it is if the brokers' search finds no record since `f
 
 **What is left.** The oldest record that is left may have come late, after a removed one that was dated from `from` on. Once a newer record follows,
 every answer of the brokers is that for a topic whose removed records were all older. To refuse it is to refuse every topic that has a retention.
+
+**Since then.** `test_it_hides_one_whose_date_they_do_not_tell` asserts that answer, in place of the expected failure.

@@ -15,3 +15,5 @@
 **Cost.** See what is left of [A20](R2-A20-an-outage-decided-what-was-rejected.md).
 
 **Attempts that failed.** To take the history by which fewer records are out of place. A backlog that followed one fresh record still made a reject of it.
+
+**Since then.** That code has given way to [a fixed start](../kafka-starts-and-dates.md), and the test is `test_after_three_hours_each_record_is_a_row_whatever_its_date`.

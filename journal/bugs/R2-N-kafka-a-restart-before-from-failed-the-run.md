@@ -1,6 +1,6 @@
 # A restart failed a run that waited for its `from`
 
-**State:** fixed if the run goes on before its `from`, and open otherwise.
+**State:** fixed by [a fixed start](../kafka-starts-and-dates.md), which is never in the future.
 
 **Found by** the second independent check of the inputs and clients.
 
@@ -16,3 +16,5 @@
 **Cost.** None.
 
 **Attempts that failed.** To search anew after `from` too, if the oldest record that is left is dated before it. The review showed that this lost 50 expired records which a late one followed.
+
+**Since then.** `test_records_before_a_runs_start_may_expire_while_it_waits_for_its_first_batch` and `test_none_after_it_may_whatever_their_dates` replace the tests above.

@@ -1,6 +1,6 @@
 # An emptied partition refused any past `from`
 
-**State:** fixed while the brokers know the dates of what was removed, and open otherwise. The brokers then answer just as for [A6](R2-A6-a-from-with-removed-records-was-accepted.md), so no fix is possible.
+**State:** settled. Such a time cannot be resolved safely, so it is refused, with the offsets to give instead.
 
 **Found by** the review of the fix for A6, which caused it.
 
@@ -17,3 +17,5 @@ Retention drops the segment, and a new record hides the old date. A past `from` 
 
 **Attempts that failed.** On paper, to trust `retention.ms` if another partition still has a record from before `from`. A retention that was lowered for a minute
 empties an idle partition and spares a busy one's open segment, so that brings A6 back.
+
+**Since then.** `test_once_the_brokers_cannot_tell_the_date_of_that_the_refusal_has_the_offsets` replaces the expected failure.

@@ -14,3 +14,5 @@ A version that a42355aa had saved with them was previewed without them.
 **Test.** `tests/kafka/test_positions.py::test_late_records_behind_one_dated_ahead_are_rows_of_a_live_first_batch`.
 
 **Cost.** None.
+
+**Since then.** That code has given way to [a fixed start](../kafka-starts-and-dates.md), and the test is `test_a_date_ahead_of_the_clock_holds_back_nothing_in_a_live_run`.

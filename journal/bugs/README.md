@@ -573,7 +573,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [R2-A18: A new Iceberg column got the values of a dropped one](R2-A18-a-new-column-got-a-dropped-ones-values.md) | fixed |
 | [A19: A lagging standby was read although the URL asked for the primary](R2-A19-a-standby-was-read-for-the-primary.md) | fixed |
 | [A2: A PostgreSQL table that was being reloaded was read as empty](R2-A2-a-reloaded-table-was-read-as-empty.md) | fixed |
-| [R2-A20: An outage decided whether a record was rejected](R2-A20-an-outage-decided-what-was-rejected.md) | fixed for a record that was there in time, unless the outage lasts until half an hour before its date |
+| [R2-A20: An outage decided whether a record was rejected](R2-A20-an-outage-decided-what-was-rejected.md) | fixed |
 | [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed, and open for a log that is wholly hidden |
 | [A22: A `numeric` column's type followed its values](R2-A22-a-numerics-type-followed-its-values.md) | fixed |
 | [R2-A3: An Iceberg partition column with a space in its name was NULL](R2-A3-an-iceberg-partition-column-was-null.md) | fixed |
@@ -745,8 +745,8 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A compaction during a pause lost records](R2-N-kafka-a-compaction-during-a-pause-lost-records.md) | fixed |
 | [A deposed leader hid records, and failed runs](R2-N-kafka-a-deposed-leader-hid-records.md) | fixed |
 | [After an outage, one late record made rejects of sound ones](R2-N-kafka-a-late-record-made-rejects-of-sound-ones.md) | fixed |
-| [A restart failed a run that waited for its `from`](R2-N-kafka-a-restart-before-from-failed-the-run.md) | fixed if the run goes on before its `from`, and open otherwise |
-| [An emptied partition refused any past `from`](R2-N-kafka-an-emptied-partition-refused-any-past-from.md) | fixed while the brokers know the dates of what was removed, and open otherwise |
+| [A restart failed a run that waited for its `from`](R2-N-kafka-a-restart-before-from-failed-the-run.md) | fixed |
+| [An emptied partition refused any past `from`](R2-N-kafka-an-emptied-partition-refused-any-past-from.md) | settled: the refusal has the offsets |
 | [One old record that was dated ahead failed every new run](R2-N-kafka-an-old-record-dated-ahead-failed-every-run.md) | fixed |
 | [R2-N: An open transaction emptied the batches of other producers' records](R2-N-kafka-an-open-transaction-emptied-batches.md) | fixed |
 | [Late records behind one that was dated ahead vanished](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md) | fixed |

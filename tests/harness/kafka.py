@@ -1,6 +1,8 @@
-"""A real Kafka broker on loopback, with a plain listener and one with TLS and SASL."""
+"""A real Kafka broker on loopback, with a plain listener, one with SASL, and one with TLS and SASL."""
 
 import os
+import socket
+import struct
 import subprocess
 import uuid
 from pathlib import Path
@@ -25,9 +27,11 @@ process.roles=broker,controller
 node.id=1
 controller.quorum.voters=1@127.0.0.1:{controller}
 controller.listener.names=CONTROLLER
-listeners=PLAINTEXT://{address},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
-advertised.listeners=PLAINTEXT://{address},SECURE://localhost:{secure},CONTROLLER://127.0.0.1:{path}
-listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT
+listeners=PLAINTEXT://{address},LOGIN://127.0.0.1:{login},SECURE://127.0.0.1:{secure},CONTROLLER://127.0.0.1:{controller}
+advertised.listeners=PLAINTEXT://{address},LOGIN://127.0.0.1:{login},SECURE://localhost:{secure},CONTROLLER://127.0.0.1:{path}
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,LOGIN:SASL_PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT
+listener.name.login.sasl.enabled.mechanisms=SCRAM-SHA-512
+listener.name.login.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;
 listener.name.secure.sasl.enabled.mechanisms=SCRAM-SHA-512,PLAIN
 listener.name.secure.scram-sha-512.sasl.jaas.config={security}.scram.ScramLoginModule required;
 listener.name.secure.plain.sasl.jaas.config={security}.plain.PlainLoginModule required user_baton="{password}";
@@ -72,7 +76,7 @@ class Kafka:
 
     def __enter__(self):
         self.folder.mkdir(parents=True, exist_ok=True)
-        self._reserved = {name: reserve_port() for name in ("plain", "secure", "controller")}
+        self._reserved = {name: reserve_port() for name in ("plain", "login", "secure", "controller")}
         self._ports = {name: holder.getsockname()[1] for name, holder in self._reserved.items()}
         self.address = self.address or f"127.0.0.1:{self._ports['plain']}"
         self.authority = make_certificate(self.folder, "server")
@@ -132,6 +136,24 @@ class Kafka:
             f"localhost:{self._ports['secure']}?security.protocol=SASL_SSL&sasl.mechanism={mechanism}"
             f"&sasl.username=baton&sasl.password={password}&ssl.ca.location={authority or self.authority}"
         )
+
+    def listener(self, name):
+        """The address of `plain`, `login` or `secure`."""
+        return f"localhost:{self._ports[name]}"
+
+    def limit(self, client_id, bytes_per_s):
+        """Gives the consumers with this id a quota, which they share. librdkafka lacks AlterClientQuotas."""
+
+        def text(it):
+            return struct.pack(">h", len(it)) + it.encode()
+
+        header, one = struct.pack(">hhi", 49, 0, 1) + text("test"), struct.pack(">i", 1)
+        request = header + one + one + text("client-id") + text(client_id)
+        request += one + text("consumer_byte_rate") + struct.pack(">d??", bytes_per_s, False, False)
+        with socket.create_connection(("127.0.0.1", self._ports["plain"]), TIMEOUT_S) as connection:
+            connection.sendall(struct.pack(">i", len(request)) + request)
+            *_, error_code = struct.unpack(">iiiih", connection.makefile("rb").read(18))
+        assert error_code == 0
 
     def create(self, partitions, name=None, **settings):
         name = name or uuid.uuid4().hex

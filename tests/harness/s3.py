@@ -3,6 +3,8 @@
 import contextlib
 import http.client
 import http.server
+import os
+import re
 import socket
 import ssl
 import subprocess
@@ -26,6 +28,24 @@ PAGES = {
     "unmatched_page": (412, b"<html><body>412 Precondition Failed</body></html>"),
     "part_of_page": (206, b"Sorry"),
 }
+
+
+def keep_off_aws():
+    """No later process finds this machine's credentials, or asks any service but a test's for some.
+
+    Gives the socket that their addresses lead to, which refuses them.
+    """
+    closed = reserve_port()
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]
+    # The release before reads only the first.
+    endpoints = ["AWS_METADATA_ENDPOINT", "AWS_EC2_METADATA_SERVICE_ENDPOINT"]
+    endpoints += [f"AWS_ENDPOINT_URL_{service}" for service in ("STS", "SSO", "SSO_OIDC")]
+    os.environ.update(dict.fromkeys(endpoints, f"http://127.0.0.1:{closed.getsockname()[1]}"))
+    os.environ.update(
+        AWS_EC2_METADATA_DISABLED="true", AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull
+    )
+    return closed
 
 
 class S3:
@@ -79,6 +99,7 @@ class Proxy(http.server.ThreadingHTTPServer):
         super().__init__((host, 0), _Relay)
         self.s3, self.fault, self.latency_s = s3, lambda *_: None, 0
         self.log = []  # The method, the path, the fault and the bytes of each request.
+        self.signers = set()  # The key and the region of each.
         self.environment = {
             "AWS_ENDPOINT": f"http{'s' if certificate else ''}://{host}:{self.server_port}",
             "AWS_ALLOW_HTTP": "false" if certificate else "true",
@@ -112,6 +133,7 @@ class _Relay(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.signers.update(re.findall(r"Credential=(.*?)/\d+/(.*?)/", self.headers.get("Authorization", "")))
         fault = self.server.fault(self.command, self.path)
         time.sleep(0.3 if fault == "slow" else self.server.latency_s)
         if fault in (403, 429, 500, 503) or isinstance(fault, tuple):

@@ -3,15 +3,13 @@
 import os
 import re
 import signal
-import time
 
-import pytest
 from confluent_kafka import Consumer, TopicPartition
 
 from harness import wait_for
 from harness.command import TIMEOUT_S
 
-from .topics import Topic, cuts_of, now_ms, rows_of
+from .topics import HOUR, cuts_of, now_ms, rows_of
 
 
 def paused_run(cluster, topic):
@@ -127,46 +125,45 @@ def test_a_new_run_does_not_pass_over_a_compacted_start(cluster, broker, topic):
     assert "offsets 0 to" in status["reason"]
 
 
-def resumed_after_an_expiry(cluster, broker, topic, times, is_early):
-    """A run is paused before its `from`, and the first of these records expires. Gives its status after one batch."""
-    for wait_ms in (4000, 16_000, 64_000):
-        topic = Topic(broker, topic.folder, 1)
-        topic.start = now_ms() + wait_ms
-        cluster.command("pause", run := topic.submit(cluster))
-        cluster.wait_for_phase(run, "paused")
-        topic.send(*[(0, at) for at in times])
-        broker.expire(topic.name, 0, before=1)
-        was_in_time = topic.now() < 0
-        time.sleep(0 if is_early else max(0, 10 - topic.now()) / 1000)
-        cluster.command("resume", run)
-        status = cluster.wait_for_status(run, "a batch", lambda it: it["saved_version"] or it["phase"] == "failed")
-        cluster.command("cancel", run, check=False)
-        # Nothing shows whether a slow host has let it go on before its `from`.
-        if was_in_time and (status["saved_version"] or not is_early):
-            break
-    return status
+def unbegun_run(cluster, topic):
+    """It begins at the topic's end, and is paused before it has saved a batch."""
+    every, topic.every = topic.every, HOUR
+    cluster.command("pause", run := topic.submit(cluster, since="now"))
+    cluster.wait_for_phase(run, "paused")
+    topic.every = every
+    return run
 
 
-def test_records_may_expire_while_a_run_waits_for_its_from(cluster, broker, topic):
-    assert resumed_after_an_expiry(cluster, broker, topic, [-2, -1, 0], is_early=True)["saved_version"]
+def test_records_before_a_runs_start_may_expire_while_it_waits_for_its_first_batch(cluster, broker, topic):
+    topic.send((0, -2), (0, -1))
+    undecided = broker.producer(transactional_id=topic.name, transaction_timeout_ms=600_000)
+    undecided.init_transactions(TIMEOUT_S)
+    undecided.begin_transaction()
+    topic.send((0, 0), by=undecided)
+    cluster.command("pause", run := topic.submit(cluster, 1))
+    assert cluster.wait_for_phase(run, "paused")["saved_version"] == 0
+    broker.expire(topic.name, 0, before=2)
+    undecided.commit_transaction(TIMEOUT_S)
+    cluster.command("resume", run)
+    cluster.wait_for_phase(run, "finished")
+    assert topic.output(cluster, run) == rows_of({3: 1})
 
 
-def test_after_that_a_late_record_vouches_for_none(cluster, broker, topic):
-    assert "has expired" in resumed_after_an_expiry(cluster, broker, topic, [0, -1, 0], is_early=False)["reason"]
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-kafka-a-restart-before-from-failed-the-run.md")
-def test_though_the_expired_one_may_have_been_old(cluster, broker, topic):
-    assert resumed_after_an_expiry(cluster, broker, topic, [-2, -1, 0], is_early=False)["saved_version"]
+def test_none_after_it_may_whatever_their_dates(cluster, broker, topic):
+    run = unbegun_run(cluster, topic)
+    topic.send((0, -2), (0, -1), (0, topic.now()))
+    broker.expire(topic.name, 0, before=1)
+    cluster.command("resume", run)
+    assert "offset 0 of partition 0 has expired" in cluster.wait_for_phase(run, "failed")["reason"]
 
 
 def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster, broker, topic):
-    """One run is paused meanwhile. The other is frozen, and meets the new log in the midst of its reading."""
+    """Two runs are paused, one before its first batch. The third is frozen, and meets the new log as it reads."""
     topic.start = now_ms()
     topic.send((0, 0))
     synced = broker.log_file(topic.name, 0).stat().st_size
     topic.send((0, 1))
-    paused, frozen = topic.submit(cluster), topic.submit(cluster)
+    paused, frozen, unbegun = topic.submit(cluster), topic.submit(cluster), unbegun_run(cluster, topic)
     topic.await_all(cluster, paused)
     topic.await_all(cluster, frozen)
     cluster.command("pause", paused)
@@ -187,6 +184,8 @@ def test_records_that_take_the_offsets_of_lost_ones_are_not_passed_over(cluster,
     assert [row["id"] for row in topic.output(cluster, frozen)] == [1, 2]
     assert "the brokers have lost" in failure(cluster, topic, paused)
     assert ids_of_refreshed_fork(cluster, topic, paused, version) == [record.id for record in new]
+    cluster.command("resume", unbegun)
+    assert "the brokers have lost" in cluster.wait_for_phase(unbegun, "failed")["reason"]
 
 
 def test_what_has_been_read_may_expire(cluster, broker, topic):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.fleet import Fleet
 
-from .topics import cuts_of, now_ms, rows_of, seen
+from .topics import HOUR, MINUTE, cuts_of, now_ms, offsets_of, rows_of, seen
 
 
 @contextlib.contextmanager
@@ -59,3 +59,45 @@ def test_each_record_counts_once_whatever_fails(broker, topic, tmp_path):
         calm = fleet.command("fork", run, "--at", 1, "--file", topic.workflow(last)).stdout.strip()
         fleet.wait_for_phase(calm, "finished")
         assert topic.output(fleet, calm) == rows_of(batches, after=1)
+
+
+def test_so_does_each_from_now_on_whatever_its_date(broker, topic, tmp_path):
+    topic.start = now_ms()
+    topic.send((0, 0), (1, HOUR))
+    topic.committed = []
+    with Fleet(tmp_path / "fleet", 4, BATON_KAFKA_BUS=broker.address) as fleet:
+        run = topic.submit(fleet, since="now")
+
+        def send_and_await(skipped=None):
+            offsets = [0, 2 * MINUTE, 0, -HOUR, 9000 * HOUR, 2 * HOUR, 300, 0]
+            topic.send(*[(partition, topic.now() + it) for partition in range(3) for it in offsets[partition:]])
+            return fleet.wait_for_status(
+                run,
+                "all records",
+                lambda it: (
+                    it["coordinator"] not in (None, skipped)
+                    and it["saved_version"]
+                    and seen(fleet, run) >= len(topic.committed)
+                ),
+            )
+
+        for is_coordinator, is_killed in itertools.product((True, False), repeat=2):
+            status = send_and_await()
+            victim = fleet.worker(
+                next(it for it in status["workers"] if (it == status["coordinator"]) == is_coordinator)
+            )
+            victim.kill() if is_killed else victim.pause()
+            send_and_await(victim.name)
+            victim.start() if is_killed else victim.wake()
+        send_and_await()
+        fleet.command("cancel", run)
+        ends = [sum(it.partition == partition for it in topic.committed) + (partition < 2) for partition in range(3)]
+        assert offsets_of(fleet, run) == ([1, 1, 0], ends)
+        cuts = cuts_of(fleet, run)
+        batches = {
+            it.id: cut["version"]
+            for cut in cuts
+            for it in topic.committed
+            if cut["partitions"][it.partition]["start"] <= it.offset < cut["partitions"][it.partition]["end"]
+        }
+        assert len(batches) == len(topic.committed) and topic.output(fleet, run) == rows_of(batches)

@@ -1,9 +1,11 @@
 """Where a fork goes on in a topic, and what a preview of a failed iteration reads."""
 
+import pytest
+
 from harness.experiments import answers
 
 from .test_changes import ids_of_refreshed_fork
-from .topics import now_ms
+from .topics import cuts_of, now_ms
 
 
 def test_a_fork_that_refreshes_a_sound_topic_passes_over_no_late_record(cluster, topic):
@@ -14,6 +16,33 @@ def test_a_fork_that_refreshes_a_sound_topic_passes_over_no_late_record(cluster,
     late = topic.send((0, 2), (0, topic.now()), (2, 3))
     ids = ids_of_refreshed_fork(cluster, topic, run, cluster.status(run)["saved_version"])
     assert sorted(ids) == sorted(record.id for record in late)
+
+
+@pytest.mark.parametrize("since", ["now", "earliest", [0, 0, 0]], ids=str)
+@pytest.mark.parametrize("change", ["nothing", "refresh", "every"])
+def test_a_fork_with_its_parents_from_does_not_begin_there_again(since, change, cluster, topic):
+    topic.start = now_ms()
+    run = topic.submit(cluster, since=since)
+    topic.send((0, topic.now()), (1, topic.now()))
+    topic.await_all(cluster, run)
+    cluster.command("cancel", run)
+    topic.send((0, 0), (2, topic.now()))
+    topic.every *= 3 if change == "every" else 1
+    last, refresh = cuts_of(cluster, run)[-1], ["--refresh", "live"] * (change != "nothing")
+    fork = cluster.command("fork", run, "--at", last["version"], "--file", topic.workflow(since=since), *refresh)
+    cluster.wait_for_version(fork := fork.stdout.strip(), last["version"] + 1)
+    topic.await_all(cluster, fork)
+    cluster.command("cancel", fork)
+    assert sorted(row["id"] for row in topic.output(cluster, fork)) == [3, 4]
+    assert cuts_of(cluster, fork)[0]["until_ms"] == last["until_ms"] + topic.every
+
+
+def test_a_fork_with_another_from_begins_there_with_its_first_batch(cluster, topic):
+    topic.send((0, 0), (0, 100), (0, 200))
+    cluster.wait_for_phase(run := topic.submit(cluster, 3), "finished")
+    forking = "fork", run, "--at", 2, "--refresh", "live", "--file", topic.workflow(4, since=[1, 0, 0])
+    cluster.wait_for_phase(fork := cluster.command(*forking).stdout.strip(), "finished")
+    assert [(row["id"], row["_version"]) for row in topic.output(cluster, fork)] == [(2, 3), (3, 4)]
 
 
 def test_a_failed_iteration_is_not_previewed_with_records_that_came_later(cluster, topic):

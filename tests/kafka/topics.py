@@ -1,5 +1,6 @@
 """A topic that remembers what was committed to it, and the checks of a run against that."""
 
+import itertools
 import json
 import tempfile
 import time
@@ -18,7 +19,7 @@ from harness.experiments import answers
 WORKFLOW = """
 inputs:
   live:
-    kafka: {{connection: {connection}, topic: {name}, from: "{start}", every: {every}ms, grace: 50ms}}
+    kafka: {{connection: {connection}, topic: {name}, from: {start}, every: {every}ms, grace: 50ms}}
     columns: {{id: BIGINT}}
     {rejects}
 loop: {{iterations: {iterations}, in_flight: 2}}
@@ -35,6 +36,7 @@ steps:
 sinks:
   rows: {{from: rows, order_by: [id]}}
 """
+MINUTE, HOUR = 60_000, 3_600_000
 Record = namedtuple("Record", "partition offset time id")
 
 
@@ -83,8 +85,9 @@ class Topic:
         path.write_text(text)
         return path
 
-    def workflow(self, iterations=10**6, connection="bus", rejects=False):
-        values = vars(self) | {"start": moment(self.start), "rejects": "rejects: bad" if rejects else ""}
+    def workflow(self, iterations=10**6, connection="bus", rejects=False, since=None):
+        start = json.dumps(moment(self.start) if since is None else since)
+        values = vars(self) | {"start": start, "rejects": "rejects: bad" if rejects else ""}
         text = WORKFLOW.format(**values, iterations=iterations, connection=connection)
         return self.write(text + ("  bad: {from: bad}\n" if rejects else ""))
 
@@ -94,8 +97,11 @@ class Topic:
     def by_timestamps(self):
         """Each id's batch, if all records were there before any batch was cut."""
         newest, batches = {}, {}
-        for record in sorted(self.committed):
-            if self.start + record.time < now_ms() + 3_600_000:
+        for record, behind in itertools.pairwise([*sorted(self.committed), None]):
+            known = behind.time if behind and behind.partition == record.partition else self.now()
+            if not newest.get(record.partition) and record.time >= 0:
+                newest[record.partition] = 1
+            if record.time <= min(known, self.now()) + MINUTE:
                 newest[record.partition] = max(newest.get(record.partition, 0), record.time // self.every + 1)
             if record.id and newest.get(record.partition):
                 batches[record.id] = newest[record.partition]
@@ -131,6 +137,17 @@ class Topic:
 
 def seen(client, run):
     return answers(client, "state", run)[0]["tables"]["seen"][0]["n"]
+
+
+def refusal_of(client, topic, *arguments, **options):
+    refused = client.command("submit", topic.workflow(*arguments, **options), "--data", topic.folder, check=False)
+    assert refused.returncode and "may or may not" not in refused.stderr
+    return refused.stderr
+
+
+def offsets_of(client, run):
+    (read,) = answers(client, "show", run)[0]["offsets"]
+    return read["start"], read["end"]
 
 
 def cuts_of(client, run):

@@ -67,7 +67,7 @@ pub use source::{
     captured::Capture,
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
-    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, rest_of_cut, use_kafka_clusters},
+    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, resume, use_kafka_clusters},
     table::pins::{files_stamp, list_logged, log_stamp, pin_objects},
 };
 pub use split::{Cut, Split, split, split_like};

@@ -152,7 +152,7 @@ impl Snapshot {
             let mapping = serde_json::json!({"optional": self.mapping.optional, "stored": self.mapping.stored});
             serde_json::json!([table.id, table.version, Vec::from_iter(columns), mapping]).to_string()
         });
-        let topic = self.topic.as_ref().map(|topic| serde_json::json!(topic).to_string());
+        let topic = self.topic.as_ref().map(PinnedTopic::shown);
         Digest::of_parts([shown_digest(root, files).to_string(), table.or(topic).unwrap_or_default()])
     }
 }

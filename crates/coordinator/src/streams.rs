@@ -247,7 +247,7 @@ pub(crate) async fn has_arrived(
     asking: Asking,
 ) -> bool {
     if let Some(topic) = &submission.definition.inputs[input].topic {
-        return service.fleet.host.now_ms() >= topic.timetable.until_ms(version);
+        return service.fleet.host.now_ms() as i64 >= topic.timetable.until_ms(version);
     }
     let root = root_of(service, record, submission);
     let scope = std::slice::from_ref(&submission.inputs[input].scope);

@@ -99,18 +99,18 @@ impl Topics {
     async fn cut_anew(&mut self, opening: &Opening<'_>, input: usize) -> Result<TopicCut, InputError> {
         let &Opening { graph, lease, submission, known, reason, version } = opening;
         let (name, topic) = (&graph.inputs[input].name, graph.inputs[input].spec.topic().expect("it is a topic"));
+        let pinned = submission.definition.inputs[input].topic.as_ref().expect("a topic is pinned at submission");
         let mut cutter = match self.cutters.remove(&input) {
             Some(cutter) => cutter,
             None => Cutter::start(Cutting {
                 input: name.clone(),
                 topic: topic.clone(),
-                pinned: submission.definition.inputs[input].topic.clone().expect("a topic is pinned at submission"),
-                submitted_at_ms: lease.record().facts.submitted_at_ms as i64,
+                pinned: pinned.clone(),
                 version,
                 previous: self.newest.iter().find(|cut| cut.input == *name).cloned(),
             })?,
         };
-        let due_ms = topic.until_ms(version).saturating_add(topic.grace_ms) as u64;
+        let due_ms = pinned.timetable.until_ms(version).saturating_add(topic.grace_ms).max(0) as u64;
         let time_left = Duration::from_millis(due_ms.saturating_sub(lease.service.fleet.host.now_ms()));
         if !time_left.is_zero() && version > lease.record().saved_version() {
             let folder = topic.to_string();

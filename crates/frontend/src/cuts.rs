@@ -1,10 +1,17 @@
 //! The cuts of a run's Kafka topics: for a client, and for a fork.
 
+use baton_connectors::InputError;
 use baton_coordinator::{first_checkpoint, inherited_cuts, saved_cuts};
 use baton_inputs::DataRoot;
 use baton_plan::Graph;
 use baton_protocol::{
-    Digest, Version, checkpoint::RunKey, cuts::TopicCut, provenance::CutList, record::RunRecord, stored, view::Refusal,
+    Digest, Version,
+    checkpoint::RunKey,
+    cuts::TopicCut,
+    provenance::{CutList, ReadOffsets},
+    record::RunRecord,
+    stored,
+    view::Refusal,
 };
 use baton_submission::Definition;
 use tokio::time::Instant;
@@ -45,6 +52,23 @@ impl Worker {
         Ok(cuts)
     }
 
+    /// From the oldest version that the record has, to the last of its `newest` cuts.
+    pub(crate) async fn read_offsets(
+        &self,
+        record: &RunRecord,
+        newest: &[TopicCut],
+    ) -> Result<Vec<ReadOffsets>, Refusal> {
+        let Some(last_version) = newest.last().map(|cut| cut.version) else { return Ok(Vec::new()) };
+        let oldest = self.cuts(&record.run.id, Some(record.status().uid), 1).await?.cuts;
+        let since_oldest = |last: &TopicCut| {
+            let first = oldest.iter().find(|first| first.input == last.input && first.version <= last_version)?;
+            let end = Vec::from_iter(last.partitions.iter().map(|slice| slice.end));
+            let start = (0..end.len()).map(|at| first.partitions.get(at).map_or(0, |slice| slice.start)).collect();
+            Some(ReadOffsets { input: last.input.clone(), first_version: first.version, last_version, start, end })
+        };
+        Ok(newest.iter().filter(|cut| cut.version == last_version).filter_map(since_oldest).collect())
+    }
+
     /// Those from which a child with this `graph` and `definition` goes on, after a version that the `run` has saved or began
     /// after. It has pinned the inputs that it is to `refresh` anew.
     pub(crate) async fn first_cuts(
@@ -53,16 +77,19 @@ impl Worker {
         (graph, definition): (&Graph, &Definition),
         refresh: &[String],
     ) -> Result<Vec<TopicCut>, Refusal> {
-        let (root, mut cuts) =
-            (DataRoot { inputs: &self.parts.inputs, name: &definition.data, turn: self.turn() }, Vec::new());
-        for cut in self.cuts_at(run, version).await? {
-            let input = graph.inputs.iter().zip(&definition.inputs).find(|(input, _)| input.name == cut.input);
-            let topic = input.and_then(|(input, pinned)| input.spec.topic().cloned().zip(pinned.topic.clone()));
-            if !refresh.contains(&cut.input) {
-                cuts.push(cut);
-            } else if let Some((topic, pinned)) = topic {
-                let rest = root.with(move |_| baton_connectors::rest_of_cut(&topic, &pinned, cut)).await;
-                cuts.extend(rest.map_err(|error| Refusal::Unavailable(error.to_string()))?);
+        let root = DataRoot { inputs: &self.parts.inputs, name: &definition.data, turn: self.turn() };
+        let (known, mut cuts) = (self.cuts_at(run, version).await?, Vec::new());
+        for (input, snapshot) in graph.inputs.iter().zip(&definition.inputs) {
+            let Some((topic, pinned)) = input.spec.topic().cloned().zip(snapshot.topic.clone()) else { continue };
+            let (name, cut) = (input.name.clone(), known.iter().find(|cut| cut.input == input.name).cloned());
+            if cut.is_some() && !refresh.contains(&name) {
+                cuts.extend(cut);
+            } else if pinned.resumes {
+                let resumed = root.with(move |_| baton_connectors::resume((name, &topic), &pinned, version, cut)).await;
+                cuts.push(resumed.map_err(|error| match error {
+                    InputError::Path { .. } => Refusal::Invalid(format!("input `{}`: {error}", input.name)),
+                    _ => Refusal::Unavailable(error.to_string()),
+                })?);
             }
         }
         Ok(cuts)

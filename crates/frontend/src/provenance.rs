@@ -30,6 +30,7 @@ impl Worker {
         }
         let has_topic = record.facts.timetable.is_some();
         let cuts = if has_topic { self.newest_cuts(record, SHOWN_CUTS).await? } else { Vec::new() };
+        let offsets = self.read_offsets(record, &cuts).await?;
         self.with_submission(record, move |run, submission| {
             let amendments = shown_amendments(&amendments, &run, submission);
             let RunStatus { id, uid, owner, submitted_at_ms, parent, .. } = run;
@@ -51,6 +52,7 @@ impl Worker {
                 given_state: submission.inheritance.given_state.clone(),
                 amendments,
                 cuts,
+                offsets,
             }
         })
         .await

@@ -116,7 +116,7 @@ mod tests {
                 settings: full(),
                 parent: Some(Parent { run: long(128), version: MOST }),
                 stops_after: Some(MOST),
-                timetable: Some(crate::cuts::Timetable { every_ms: MOST, from_ms: MOST }),
+                timetable: Some(crate::cuts::Timetable { every_ms: MOST, from_ms: i64::MIN }),
             },
             real_places: RealPlaces([long(MAX_SOURCE_BYTES).into()].into()),
             read_as: Default::default(),

@@ -34,13 +34,13 @@ pub struct Slice {
     pub end: i64,
     /// How many of them have a committed record of the batch.
     pub records: u64,
-    /// How many of those were dated too far ahead. No others have a timestamp from [`TopicCut::until_ms`] on.
+    /// How many of those are dated [`TopicCut::until_ms`] or later, and were too far ahead to end the batch.
     pub dated_ahead: u64,
     /// The size of the records' values.
     pub bytes: u64,
     /// Of their offsets, timestamps and values.
     pub digest: Digest,
-    /// The last committed record before the batch, if one is known. See [`Slice::has_old_records`].
+    /// The last committed record before the batch, if one is known.
     pub after: Option<Landmark>,
     /// The last before `end`.
     pub last: Option<Landmark>,
@@ -61,12 +61,6 @@ impl Slice {
         Self { start, end: start, after, last: after, ..Self::default() }
     }
 
-    /// Whether it begins with a record that is dated ahead, among those before a run's first batch. Up to [`Slice::after`],
-    /// the records that are dated before the batch are then no part of it.
-    pub fn has_old_records(&self) -> bool {
-        self.after.is_some_and(|after| after.offset >= self.start)
-    }
-
     /// The beginning of the one that follows it.
     pub fn next(&self) -> Self {
         Self::empty(self.end, self.last)
@@ -79,13 +73,13 @@ pub struct Timetable {
     /// How long each lasts.
     pub every_ms: u64,
     /// When the first begins, in milliseconds since 1970.
-    pub from_ms: u64,
+    pub from_ms: i64,
 }
 
 impl Timetable {
     /// When this version's batch ends.
-    pub fn until_ms(&self, version: Version) -> u64 {
-        self.from_ms.saturating_add(self.every_ms.saturating_mul(version))
+    pub fn until_ms(&self, version: Version) -> i64 {
+        self.from_ms.saturating_add_unsigned(self.every_ms.saturating_mul(version))
     }
 }
 
@@ -93,7 +87,7 @@ impl RunRecord {
     /// See [`RunStatus::lag_ms`](crate::view::RunStatus::lag_ms).
     pub fn lag_ms(&self, now_ms: u64) -> Option<u64> {
         let timetable = self.facts.timetable.filter(|_| !self.phase.has_ended())?;
-        Some(now_ms.saturating_sub(timetable.until_ms(self.reached_version() + 1)))
+        Some(now_ms.saturating_sub_signed(timetable.until_ms(self.reached_version() + 1)))
     }
 }
 

@@ -37,6 +37,24 @@ pub struct Provenance {
     pub amendments: Vec<ShownAmendment>,
     /// Those of its Kafka topics, in the newest few saved versions.
     pub cuts: Vec<TopicCut>,
+    /// What it has read of each topic.
+    #[serde(default)]
+    pub offsets: Vec<ReadOffsets>,
+}
+
+/// The offsets that a run has read of a topic, in the saved versions that it still has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOffsets {
+    /// The input's name.
+    pub input: String,
+    /// The oldest of those versions.
+    pub first_version: Version,
+    /// The newest.
+    pub last_version: Version,
+    /// For each partition, the first.
+    pub start: Vec<i64>,
+    /// The one after the last. As another run's `from`, these go on where this one has stopped.
+    pub end: Vec<i64>,
 }
 
 /// The cuts of some consecutive versions of a run.

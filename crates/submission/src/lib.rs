@@ -6,7 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
-//! | `derive`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
+//! | `derive`, `topics`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
@@ -39,6 +39,7 @@ mod sources;
 mod submission;
 mod sweep_width;
 mod text_uses;
+mod topics;
 mod tuning;
 mod used_columns;
 mod values;

@@ -20,7 +20,6 @@ use baton_protocol::{
 };
 use baton_sandbox::Supervisor;
 use baton_sql::{InputFacts, InputPath, Workflow};
-use baton_types::Service;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -305,15 +304,12 @@ impl Submission {
             Some(basis) => {
                 cleared.sources.add(basis.sources)?;
                 let old = plans.needs(turn, &basis.parent.definition.workflow).await?.paths;
-                basis.inherited(root, &old, &paths).await?
+                let inherited = basis.inherited(root, &old, &paths).await?;
+                basis.place_topics(&old, &mut paths);
+                inherited
             }
             None => vec![None; paths.len()],
         };
-        for input in &mut paths {
-            if let Some(Service::Kafka(topic)) = &mut input.spec.service {
-                topic.begins_later = basis.as_ref().is_some_and(|basis| basis.base > 0);
-            }
-        }
         let parent = basis.as_ref().map(|basis| &basis.parent.definition).filter(|it| it.workflow == request.workflow);
         for (at, input) in paths.iter().enumerate().filter(|(at, it)| it.spec.is_captured() && inherited[*at].is_none())
         {

@@ -55,9 +55,9 @@ pub struct Topic {
     pub connection: String,
     /// The topic's.
     pub name: String,
-    /// When the first batch begins.
-    pub from_ms: i64,
-    /// How long each lasts.
+    /// Where it begins.
+    pub from: TopicStart,
+    /// How long each batch lasts.
     pub every_ms: i64,
     /// How long after a batch's end a partition is waited for, if it has no later record.
     pub grace_ms: i64,
@@ -65,14 +65,27 @@ pub struct Topic {
     pub has_rejects: bool,
     /// If this is the table of those records: the name of the input that leaves them out, which comes just before it.
     pub rejects_of: Option<String>,
-    /// Whether the run never reads the first batch. That is set only while it is being pinned.
-    pub begins_later: bool,
+    /// The version that the run goes on from. That is set only while it is being pinned.
+    pub base: u64,
+}
+
+/// A topic's `from`. A submission turns it into offsets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TopicStart {
+    /// At the first record that is dated so or later. Batch 1 begins at this time, also in a fork.
+    Time(i64),
+    /// At each partition's end.
+    Now,
+    /// At each partition's oldest record.
+    Earliest,
+    /// At these, by partition.
+    Offsets(Vec<i64>),
 }
 
 impl Topic {
-    /// When the batch with this number ends.
-    pub fn until_ms(&self, batch: u64) -> i64 {
-        self.from_ms.saturating_add(self.every_ms.saturating_mul(batch as i64))
+    /// How long so many batches last.
+    pub fn span_ms(&self, batches: u64) -> i64 {
+        self.every_ms.saturating_mul(batches as i64)
     }
 }
 

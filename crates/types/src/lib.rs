@@ -25,7 +25,7 @@ mod zoned;
 pub use file::{PLAN_SCHEMA_KEY, convert_for_file, decode_schema};
 pub use filter::{Bounds, ColumnBounds, Condition, Filter, Pruned, Test, Value};
 pub use from_floats::{floats_to_exact, is_float_to_exact};
-pub use input::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic, stands_for};
+pub use input::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic, TopicStart, stands_for};
 pub use interval_texts::{interval_text, is_text_to_interval, read_interval, texts_to_intervals};
 pub use literal::parse_literal;
 pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use baton_client::{Client, Until};
 use baton_protocol::{
     cuts::TopicCut,
-    provenance::{FixedFile, FixedInput, Parent, Provenance, RefreshedInput, ShownAmendment},
+    provenance::{FixedFile, FixedInput, Parent, Provenance, ReadOffsets, RefreshedInput, ShownAmendment},
 };
 
 use crate::{
@@ -63,6 +63,18 @@ async fn list_cuts(client: &Client, id: &str, format: Format) -> Result<()> {
     }
 }
 
+/// Says which offsets a run has read of its topics, as those behind them are in none of its rows.
+pub async fn note_offsets(client: &Client, id: &str) {
+    match client.provenance(id, Until::Saved).await {
+        Ok(provenance) => provenance.offsets.iter().map(offsets_line).for_each(show::note),
+        Err(error) => show::note(format_args!("the offsets that it has read are out of reach: {error}")),
+    }
+}
+
+fn offsets_line(ReadOffsets { input, first_version, last_version, start, end }: &ReadOffsets) -> String {
+    format!("versions {first_version} to {last_version} have read `{input}` from the offsets {start:?} up to {end:?}")
+}
+
 fn cut_line(TopicCut { input, version, until_ms, partitions, .. }: &TopicCut) -> String {
     let records = show::count(partitions.iter().map(|slice| slice.records).sum::<u64>(), "record");
     let offsets = Vec::from_iter(partitions.iter().map(|slice| format!("{}..{}", slice.start, slice.end))).join(" ");
@@ -87,6 +99,10 @@ fn describe(provenance: &Provenance) -> Lines {
         text = text.and(show::table(&heading, inputs.iter().map(input_row).collect()));
     }
     if !provenance.cuts.is_empty() {
+        text = text
+            .and("")
+            .and("Topics:")
+            .and(Lines::from_iter(provenance.offsets.iter().map(|it| format!("  {}", offsets_line(it)))));
         let cuts = provenance.cuts.iter().map(|cut| format!("  {}", cut_line(cut)));
         text = text.and("").and("The newest batches of its topics (--cuts lists all):").and(Lines::from_iter(cuts));
     }

@@ -10,7 +10,7 @@ use baton_client::{Client, Event, Output, Until};
 use baton_protocol::view::{RunStatus, Submit};
 
 use super::{
-    explain,
+    explain, provenance,
     results::{Outcome, carry_on},
     status::note_if_on_one_host,
     submit,
@@ -94,7 +94,7 @@ impl Job<'_> {
             let client = cluster.client()?;
             let submitter = cluster.submitting_client().await?;
             let began = Instant::now();
-            submit::send(&submitter, self.source, &self.submission, self.format).await?;
+            let submitted = submit::send(&submitter, self.source, &self.submission, self.format).await?;
             let mut progress = Progress::new();
             let watch = |event: &Event| {
                 progress.show(event);
@@ -108,6 +108,9 @@ impl Job<'_> {
             let mut download = client.download(&self.submission.id, self.output, Until::End, watch).await?;
             drop(progress);
             download.status = await_delivery(&client, download.status).await?;
+            if submitted.lag_ms.is_some() {
+                provenance::note_offsets(&client, &self.submission.id).await;
+            }
             if self.explain {
                 explain::note(&client, &self.submission.id).await;
             }
@@ -127,7 +130,7 @@ impl Job<'_> {
         });
         let follow = async {
             let began = Instant::now();
-            submit::send(&client, self.source, &self.submission, self.format).await?;
+            let submitted = submit::send(&client, self.source, &self.submission, self.format).await?;
             show::note(format_args!("submitted as {id}"));
             let fetch = async |output| {
                 let mut progress = Progress::new();
@@ -137,6 +140,9 @@ impl Job<'_> {
                 Outcome::of(download, began).await
             };
             let outcome = carry_on(&client, id, self.output, Until::End, fetch).await;
+            if submitted.lag_ms.is_some() && outcome.is_ok() {
+                provenance::note_offsets(&client, id).await;
+            }
             if self.explain {
                 explain::note(&client, id).await;
             }

@@ -1,10 +1,14 @@
 //! An input's `kafka`, and its `rejects`.
 
 use baton_protocol::delivery::is_valid_connection;
-use baton_types::{InputSpec, Service, Topic};
+use baton_types::{InputSpec, Service, Topic, TopicStart};
 use chrono::DateTime;
 
-use super::{Sections, Text, input::CONNECTION_RULE, yaml::Yaml};
+use super::{
+    Sections, Text,
+    input::CONNECTION_RULE,
+    yaml::{Shape, Yaml},
+};
 
 const DEFAULT_GRACE_MS: i64 = 200;
 const DAY_MS: i64 = 24 * 60 * 60 * 1000;
@@ -23,25 +27,38 @@ impl Sections {
             let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
             (is_plain && (1..=249).contains(&name.len())).then(|| name.into())
         });
-        let hint = r#"give a time since 1970 with its offset, such as "2027-01-01T00:00:00Z""#;
-        let from_ms = self.option(from, "from", hint, |text| {
-            // A record's timestamp is in whole milliseconds.
-            let microseconds = u64::try_from(DateTime::parse_from_rfc3339(text).ok()?.timestamp_micros()).ok()?;
-            Some(microseconds.div_ceil(1000) as i64)
-        });
+        let from = self.read_start(from);
         let hint = "give a whole number of ms, s, m, h or d, from 10ms to 31d";
         let every_ms = self.option(every, "every", hint, |text| milliseconds(text).filter(|ms| *ms >= 10));
         let grace_ms = self.option(grace, "grace", "give a whole number of ms, s, m, h or d, up to 31d", milliseconds);
         Some(Service::Kafka(Topic {
             connection: connection?,
             name: name?,
-            from_ms: from_ms?,
+            from: from?,
             every_ms: every_ms?,
             grace_ms: grace_ms.unwrap_or(DEFAULT_GRACE_MS),
             has_rejects,
             rejects_of: None,
-            begins_later: false,
+            base: 0,
         }))
+    }
+
+    fn read_start(&mut self, from: Option<&Yaml>) -> Option<TopicStart> {
+        let hint = r#"give a past time with its offset, such as "2027-01-01T00:00:00Z", or `now`, `earliest`, or a list with an offset for each partition"#;
+        if let Shape::List(offsets) = &from?.shape {
+            let offset =
+                |it| self.option(Some(it), "from", hint, |text| text.parse().ok().filter(|offset| *offset >= 0));
+            return offsets.iter().map(offset).collect::<Option<_>>().map(TopicStart::Offsets);
+        }
+        self.option(from, "from", hint, |text| match text {
+            "now" => Some(TopicStart::Now),
+            "earliest" => Some(TopicStart::Earliest),
+            _ => {
+                // A record's timestamp is in whole milliseconds.
+                let microseconds = u64::try_from(DateTime::parse_from_rfc3339(text).ok()?.timestamp_micros()).ok()?;
+                Some(TopicStart::Time(microseconds.div_ceil(1000) as i64))
+            }
+        })
     }
 
     /// The table of rejects is a second stream, which reads the batches of the `input`.

@@ -27,7 +27,7 @@ impl Canvass {
         let (mut inquiry, began) = (handle.inquire()?, Instant::now());
         *self.silent.lock() = None;
         let rest = || limit.saturating_sub(began.elapsed());
-        inquiry.ask(self.last_heard.lock().clone())?;
+        inquiry.ask(self.last_heard())?;
         let (mut heard, mut found, mut is_denied) = (BTreeSet::new(), None, false);
         while let Some(answer) = inquiry.next(rest()) {
             let topic = match answer {
@@ -57,6 +57,11 @@ impl Canvass {
             }
         }
         Err(if is_denied && found.is_none() { Code::UnknownTopicOrPartition } else { Code::OperationTimedOut })
+    }
+
+    /// The replicas that were in sync at the last canvass that was complete.
+    pub fn last_heard(&self) -> BTreeSet<i32> {
+        self.last_heard.lock().clone()
     }
 
     /// A broker for whose answer the last canvass has waited in vain, though others gave theirs.

@@ -15,6 +15,7 @@ use rdkafka::{
 
 use super::{
     canvass::Canvass,
+    listener::Listener,
     native::{Handle, code_of},
     retries::patiently,
 };
@@ -38,8 +39,8 @@ const DEFAULTS: [(&str, &str); 9] = [
     ("retry.backoff.max.ms", "500"),
     ("fetch.error.backoff.ms", "100"),
     ("fetch.queue.backoff.ms", "1"),
-    // A frozen broker closes no connection, and only the others can say who has replaced it.
-    ("socket.timeout.ms", "5000"),
+    // A fetch may take long on a slow link, and would begin anew. See `silence` for when it is given up.
+    ("socket.timeout.ms", "20000"),
     ("topic.metadata.refresh.interval.ms", "500"),
     ("metadata.max.age.ms", "900000"),
 ];
@@ -72,7 +73,7 @@ pub(super) struct Client {
     pub path: String,
     name: String,
     variable: String,
-    canvass: Canvass,
+    pub canvass: Canvass,
 }
 
 impl Client {
@@ -83,7 +84,8 @@ impl Client {
 
     /// One that is only for questions. For it, a partition does not end where an open transaction begins.
     pub fn inquirer(topic: &Topic) -> Result<Self> {
-        Self::with_isolation(topic, &[], Isolation::Uncommitted)
+        // A frozen broker closes no connection, and only the others can say who has replaced it.
+        Self::with_isolation(topic, &[("socket.timeout.ms", "5000")], Isolation::Uncommitted)
     }
 
     /// One that fetches from so many partitions at once.
@@ -94,7 +96,7 @@ impl Client {
             ("check.crcs", "true"),
             ("fetch.wait.max.ms", "10"),
             ("fetch.min.bytes", &*bytes.to_string()),
-            ("fetch.max.bytes", &*(FETCH_BYTES / 2).to_string()),
+            ("fetch.max.bytes", &*(FETCH_BYTES / 4).to_string()),
             ("max.partition.fetch.bytes", &*bytes.to_string()),
             ("queued.max.messages.kbytes", &*(bytes >> 10).to_string()),
             ("queued.min.messages", &*(bytes >> 7).to_string()),
@@ -116,8 +118,8 @@ impl Client {
                 "isolation.level",
                 if isolation == Isolation::Committed { "read_committed" } else { "read_uncommitted" },
             )
-            .set_log_level(RDKafkaLogLevel::Emerg)
-            .create();
+            .set_log_level(RDKafkaLogLevel::Info)
+            .create_with_context(Listener::default());
         let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {
             let cause = match error {
                 KafkaError::ClientConfig(_, _, key, _) if may_name(connection, &key) => {
@@ -186,6 +188,12 @@ impl Client {
                 InputError::missing(path, "is no topic of those brokers")
             }
             Code::Authentication => InputError::denied(path, format!("the brokers refuse the login in {variable}")),
+            Code::InvalidConfig => InputError::denied(
+                path,
+                format!(
+                    "the brokers in {variable} hang up; its `security.protocol` must be theirs: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL"
+                ),
+            ),
             Code::SSL => {
                 InputError::denied(path, format!("TLS has failed; check the certificates that {variable} names"))
             }

@@ -3,19 +3,17 @@
 //! Brokers may lose the end of a log, and give its offsets to other records. Whoever went on at the old end would pass those over.
 //! So reading begins at the last record that is known, which must be the same, and the only one before the new offsets.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use baton_protocol::{
     Digest,
     cuts::{Landmark, Slice},
 };
-use baton_sandbox::Supervisor;
 use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
 
 use super::{
     connection::Client,
-    native::{Cursor, GLANCE, Record},
-    retries::PATIENCE,
+    native::{Cursor, Record},
 };
 use crate::{InputError, error::Result};
 
@@ -35,7 +33,7 @@ pub(super) struct Approach {
 
 impl Approach {
     pub fn new(client: &Arc<Client>, partition: usize, slice: &Slice) -> Result<Self> {
-        let expected = slice.after.filter(|_| !slice.has_old_records());
+        let expected = slice.after;
         let from = expected.map_or(slice.start, |after| after.offset);
         let cursor = Cursor::open(client, partition, from).map_err(|code| client.explain(code))?;
         Ok(Self { cursor, client: client.clone(), partition, start: slice.start, expected })
@@ -43,15 +41,13 @@ impl Approach {
 
     /// Gives a cursor whose next record is the first from the slice's start on.
     pub fn finish(self, topic_id: &str) -> Result<Cursor> {
-        let (Self { mut cursor, client, partition, start, mut expected }, began) = (self, Instant::now());
-        while cursor.position < start {
+        let Self { mut cursor, client, partition, start, mut expected } = self;
+        loop {
             let position = cursor.position;
-            match cursor.peek(GLANCE) {
-                Ok(Some(record)) if record.offset >= start => {}
+            match cursor.peek_before(start) {
                 Ok(Some(record)) if expected.take() == Some(landmark(&record)) => cursor.advance(),
-                Ok(Some(_)) => break,
-                Ok(None) if began.elapsed() < PATIENCE => Supervisor::checkpoint(),
-                Ok(None) => return Err(client.explain(Code::OperationTimedOut)),
+                Ok(_) => break,
+                Err(Code::OperationTimedOut) => return Err(client.explain(Code::OperationTimedOut)),
                 Err(code) => {
                     // What has been read may expire.
                     client.partitions_of(topic_id)?;

@@ -3,7 +3,7 @@
 //! It looks at every record. The brokers' index of times would also find aborted ones, and be of no use after one that is
 //! dated years ahead.
 //!
-//! Slices follow each other without a gap. The only records in none are those before the first batch that are also dated before it.
+//! Slices follow each other without a gap, so a date may choose a record's batch, but never whether it is read.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -13,7 +13,7 @@ use std::{
 
 use baton_protocol::{
     Version,
-    cuts::{Slice, TopicCut},
+    cuts::{Landmark, Slice, TopicCut},
 };
 use baton_types::Topic;
 use parking_lot::Mutex;
@@ -22,18 +22,16 @@ use tokio::sync::mpsc;
 
 use super::{
     PinnedTopic,
-    ahead::{HOUR_MS, is_dated_ahead},
     connection::{Client, Isolation},
     continuity::{Approach, landmark},
     gaps::{Gaps, has_gap},
+    is_ahead,
     native::{Cursor, GLANCE, Record},
     now_ms,
-    retries::PATIENCE,
+    silence::Silence,
 };
 use crate::{InputError, error::Result, parallel};
 
-/// So many offsets before the first batch are read, to find a landmark for it.
-const LEAD_OFFSETS: i64 = 64;
 const CUTS_AHEAD: usize = 4;
 /// So many records of a batch are worth another thread. A few keep up with the library's one thread for each broker.
 const RECORDS_PER_THREAD: u64 = 4096;
@@ -47,8 +45,6 @@ pub struct Cutting {
     pub topic: Topic,
     /// What its submission has fixed.
     pub pinned: PinnedTopic,
-    /// When that was, in milliseconds since 1970.
-    pub submitted_at_ms: i64,
     /// The first version to cut a batch for.
     pub version: Version,
     /// The cut of the version before, if that had the input.
@@ -100,6 +96,16 @@ struct Partition {
     cursor: Cursor,
     /// The beginning of its next slice.
     next: Slice,
+    /// The last record that the cursor has passed, while it is in no slice. Whether it ends a batch depends on the one behind it.
+    held: Option<Entry>,
+}
+
+/// What a slice takes note of in a record.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    landmark: Landmark,
+    timestamp_ms: i64,
+    bytes: u64,
 }
 
 impl<'a> Following<'a> {
@@ -110,7 +116,7 @@ impl<'a> Following<'a> {
         let fetcher = Arc::new(Client::follower(topic, partitions, Isolation::Committed)?);
         let starts = match &cutting.previous {
             Some(cut) => cut.partitions.iter().map(Slice::next).collect(),
-            None => first_slices(&fetcher, &cutting, partitions)?,
+            None => pinned.first_slices(),
         };
         let (cursors, ends) = (Vec::new(), Mutex::new((-1, Ok(Vec::new()))));
         let mut this = Self {
@@ -125,9 +131,6 @@ impl<'a> Following<'a> {
             ends,
         };
         this.follow(starts)?;
-        if this.cutting.previous.is_none() {
-            this.cut(this.cutting.version - 1)?;
-        }
         Ok(this)
     }
 
@@ -144,13 +147,13 @@ impl<'a> Following<'a> {
         let approaches: Vec<_> = (self.cursors.len()..).zip(&slices).map(approach).collect::<Result<_>>()?;
         for (approach, slice) in approaches.into_iter().zip(slices) {
             let cursor = approach.finish(&self.cutting.pinned.id)?;
-            self.cursors.push(Partition { cursor, next: slice }.into());
+            self.cursors.push(Partition { cursor, next: slice, held: None }.into());
         }
         Ok(())
     }
 
     fn cut(&mut self, version: Version) -> Result<TopicCut> {
-        let until_ms = self.cutting.topic.until_ms(version);
+        let until_ms = self.cutting.pinned.timetable.until_ms(version);
         let (due_ms, mut partitions) = (until_ms.saturating_add(self.cutting.topic.grace_ms), Vec::<Slice>::new());
         while partitions.len() < self.cursors.len() {
             let rest = Vec::from_iter(partitions.len()..self.cursors.len());
@@ -179,135 +182,103 @@ impl<'a> Following<'a> {
         Ok(TopicCut { input, version, topic_id, until_ms, at_ms: now_ms(), partitions })
     }
 
-    /// Up to the first record of a later batch, or else up to where the partition ended once the batch was due. The brokers
+    /// Up to the first record that ends the batch, or else up to where the partition ended once the batch was due. The brokers
     /// must say where that is: silence is not taken for an idle partition. A transaction that is open before that end is waited for.
-    fn slice(&self, partition: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
-        let Partition { cursor, next } = &mut *self.cursors[partition].lock();
-        let Cutting { ref topic, submitted_at_ms, version, .. } = self.cutting;
-        // The search for where the first batch begins leaves that batch all that is dated ahead.
-        let is_search = until_ms < topic.until_ms(version);
-        let take = |slice: &mut Slice, record: &Record| {
-            let is_later = record.timestamp_ms >= until_ms;
-            if is_later && !is_dated_ahead(record.timestamp_ms, until_ms.max(submitted_at_ms), now_ms()) {
-                return false;
-            } else if is_search && !is_later {
-                pass_over(slice, record, topic, until_ms);
-            } else {
-                add(slice, record, topic.until_ms(version));
-            }
-            true
-        };
-        let mut slice = *next;
-        let mut moved_ms = now_ms();
+    fn slice(&self, number: usize, until_ms: i64, due_ms: i64) -> Result<Slice> {
+        let partition = &mut *self.cursors[number].lock();
+        let mut silence = Silence::new(&self.fetcher, number).map_err(|code| self.fetcher.explain(code))?;
         while !self.cuts.is_closed() {
-            let now_ms = now_ms();
-            let end = if now_ms < due_ms { i64::MAX } else { self.end_since(due_ms, partition)? };
-            let wait =
-                if now_ms < due_ms { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) } else { GLANCE };
-            let before = cursor.position;
-            let code = match extend(cursor, end, wait, |record| take(&mut slice, record)) {
-                Ok(Stop::End) => {
-                    slice.end = cursor.position;
-                    *next = if is_search && slice.records > 0 { slice } else { slice.next() };
-                    return Ok(slice);
-                }
-                Ok(Stop::Pause) if cursor.position > before || now_ms < due_ms => {
-                    moved_ms = now_ms;
-                    continue;
-                }
-                Ok(Stop::Pause) if now_ms - moved_ms < PATIENCE.as_millis() as i64 => continue,
-                Ok(Stop::Pause) if self.awaits_transaction(partition, cursor.position, end)? => {
-                    moved_ms = now_ms;
-                    continue;
-                }
-                Ok(Stop::Pause) => Code::OperationTimedOut,
-                Err(code) => code,
+            let (now_ms, before) = (now_ms(), partition.cursor.position);
+            let is_due = now_ms >= due_ms;
+            let end = match partition.held {
+                _ if is_due => self.end_of(number, |asked_ms, _| asked_ms >= due_ms)?,
+                // If it is the last, there is no next one to wait for.
+                Some(held) if held.ends_batch(until_ms, now_ms) => self.end_of(number, |_, end| end >= before)?,
+                _ => i64::MAX,
             };
-            return Err(self.inquirer.explain_fetch(code, &self.cutting.pinned.id, (partition, cursor.position)));
+            let wait = if is_due { GLANCE } else { GLANCE.min(Duration::from_millis(due_ms.abs_diff(now_ms))) };
+            let (stop, position) = (partition.extend((until_ms, now_ms), end, wait), partition.cursor.position);
+            let explain = |code| self.inquirer.explain_fetch(code, &self.cutting.pinned.id, (number, position));
+            match stop.map_err(explain)? {
+                Stop::Later => return Ok(partition.close()),
+                Stop::End if is_due => return Ok(partition.close()),
+                Stop::Pause if is_due => silence.check(position, end).map_err(explain)?,
+                Stop::End | Stop::Pause => {}
+            }
         }
         Err(InputError::unsettled(&self.inquirer.path, "its cuts are no longer wanted"))
     }
 
-    /// Whether the brokers have the records from `position` to `end`, and may not give any of them yet.
-    fn awaits_transaction(&self, partition: usize, position: i64, end: i64) -> Result<bool> {
-        let end_for = |client: &Client| client.edges(partition + 1, Offset::End).map(|ends| ends[partition]);
-        Ok(end_for(&self.fetcher)? <= position && end_for(&self.inquirer)? >= end)
-    }
-
-    fn end_since(&self, due_ms: i64, partition: usize) -> Result<i64> {
+    /// The brokers are asked anew unless their last answer `is_recent`, by its time and its end.
+    fn end_of(&self, partition: usize, is_recent: impl Fn(i64, i64) -> bool) -> Result<i64> {
         let (asked_ms, ends) = &mut *self.ends.lock();
-        if *asked_ms < due_ms || ends.as_ref().is_ok_and(|ends| ends.len() <= partition) {
+        if ends.as_ref().is_ok_and(|ends| ends.get(partition).is_none_or(|&end| !is_recent(*asked_ms, end))) {
             (*asked_ms, *ends) = (now_ms(), self.inquirer.edges(self.cursors.len(), Offset::End));
         }
         ends.as_ref().map(|ends| ends[partition]).map_err(InputError::clone)
     }
 }
 
-/// Where to look for the end of the batch before the first, if no cut says where that is.
-fn first_slices(
-    client: &Client,
-    Cutting { topic, pinned, version, .. }: &Cutting,
-    partitions: usize,
-) -> Result<Vec<Slice>> {
-    let ends = client.edges(partitions, Offset::End)?;
-    let found = client.offsets(partitions, Offset::Offset(topic.until_ms(version - 1)))?;
-    let oldest = client.edges(partitions, Offset::Beginning)?;
-    // What has expired since the submission is missed, unless `from` has yet to come. An old date behind it may be a late record's.
-    let begins_as_pinned = *version == 1 && topic.from_ms < now_ms();
-    let slice = |partition: usize| {
-        let mut first = found[partition].unwrap_or(ends[partition]);
-        if begins_as_pinned {
-            first = first.min(pinned.first.get(partition).copied().unwrap_or(0));
-        }
-        Slice::empty(first.min(oldest[partition].max(first - LEAD_OFFSETS)), None)
-    };
-    Ok((0..partitions).map(slice).collect())
-}
-
-/// Why [`extend`] has stopped.
+/// Why [`Partition::extend`] has stopped.
 enum Stop {
+    /// The record that is held ends the batch.
+    Later,
+    /// All before the `end` is in the slice.
     End,
     /// There may be more.
     Pause,
 }
 
-/// Offers some records before `end` to `take`, until it declines one.
-fn extend(
-    cursor: &mut Cursor,
-    end: i64,
-    mut wait: Duration,
-    mut take: impl FnMut(&Record) -> bool,
-) -> Result<Stop, Code> {
-    for _ in 0..crate::BATCH_ROWS {
-        if cursor.position >= end {
-            return Ok(Stop::End);
+impl Partition {
+    /// Adds some records before `end` to the slice of a batch that ends at `until_ms`.
+    fn extend(&mut self, (until_ms, now_ms): (i64, i64), end: i64, mut wait: Duration) -> Result<Stop, Code> {
+        for _ in 0..crate::BATCH_ROWS {
+            let wait = if self.cursor.position < end { std::mem::take(&mut wait) } else { Duration::ZERO };
+            let behind = self.cursor.peek(wait)?.map(|record| Entry::of(&record));
+            if behind.is_none() && self.cursor.position < end {
+                break;
+            }
+            if let Some(held) = self.held {
+                if held.ends_batch(until_ms, behind.map_or(now_ms, |behind| behind.timestamp_ms.min(now_ms))) {
+                    return Ok(Stop::Later);
+                }
+                held.add_to(&mut self.next, until_ms);
+            }
+            self.held = behind.filter(|behind| behind.landmark.offset < end);
+            if self.held.is_none() {
+                return Ok(Stop::End);
+            }
+            self.cursor.advance();
         }
-        let Some(record) = cursor.peek(std::mem::take(&mut wait))? else { break };
-        if record.offset >= end || !take(&record) {
-            return Ok(Stop::End);
-        }
-        cursor.advance();
+        Ok(Stop::Pause)
     }
-    Ok(Stop::Pause)
+
+    /// Gives the slice, and begins the next.
+    fn close(&mut self) -> Slice {
+        let slice = Slice { end: self.held.map_or(self.cursor.position, |held| held.landmark.offset), ..self.next };
+        self.next = slice.next();
+        slice
+    }
 }
 
-/// Leaves a record out of the first batch, which begins at `from_ms`.
-fn pass_over(slice: &mut Slice, record: &Record, topic: &Topic, from_ms: i64) {
-    let passed = Some(landmark(record));
-    // A false date in the distant past would otherwise fail every run, for as long as the brokers keep it.
-    let is_distant = !topic.has_rejects && record.timestamp_ms < from_ms - HOUR_MS;
-    *slice = match slice.records == 0 || is_distant {
-        true => Slice::empty(record.offset + 1, passed),
-        false => Slice { after: passed, last: passed, ..*slice },
-    };
-}
+impl Entry {
+    pub fn of(record: &Record) -> Self {
+        let bytes = record.value.unwrap_or_default().len() as u64;
+        Self { landmark: landmark(record), timestamp_ms: record.timestamp_ms, bytes }
+    }
 
-/// Counts a record of a batch that ends at `until_ms`.
-pub(super) fn add(slice: &mut Slice, record: &Record, until_ms: i64) {
-    let added = landmark(record);
-    slice.last = slice.last.max(Some(added));
-    slice.digest = slice.digest.then(added.digest);
-    slice.records += 1;
-    slice.dated_ahead += u64::from(record.timestamp_ms >= until_ms);
-    slice.bytes += record.value.unwrap_or_default().len() as u64;
+    /// Counts it in a batch that ends at `until_ms`.
+    pub fn add_to(self, slice: &mut Slice, until_ms: i64) {
+        slice.last = Some(self.landmark);
+        slice.digest = slice.digest.then(self.landmark.digest);
+        slice.records += 1;
+        slice.dated_ahead += u64::from(self.timestamp_ms >= until_ms);
+        slice.bytes += self.bytes;
+    }
+
+    /// `known_ms` is the clock's time, or the next record's if that is earlier. A date that is ahead of it ends no batch, as all
+    /// that is behind it in the partition would wait for that date.
+    fn ends_batch(self, until_ms: i64, known_ms: i64) -> bool {
+        self.timestamp_ms >= until_ms && !is_ahead(self.timestamp_ms, known_ms)
+    }
 }

@@ -1,16 +1,15 @@
 //! Tells the gaps that transactions leave between committed records from those of a compaction, which may have been switched
 //! off again since. The log still has an aborted record or a marker at each offset of the first kind.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_protocol::cuts::Slice;
-use rdkafka::error::RDKafkaErrorCode as Code;
 
 use super::{
     Cutting,
     connection::{Client, Isolation},
     native::{GLANCE, Offsets},
-    retries::PATIENCE,
+    silence::Silence,
 };
 use crate::{InputError, error::Result};
 
@@ -27,12 +26,10 @@ pub(super) fn has_gap(slice: &Slice) -> bool {
 
 impl Gaps {
     /// It must be given the `slices` of each cut in turn.
-    pub fn check(&mut self, Cutting { topic, pinned, version, .. }: &Cutting, slices: &[Slice]) -> Result<()> {
+    pub fn check(&mut self, Cutting { topic, pinned, .. }: &Cutting, slices: &[Slice]) -> Result<()> {
         for (partition, slice) in slices.iter().enumerate().filter(|(_, slice)| has_gap(slice)) {
-            // The first batch may have begun in a gap. Only a fork goes on with what is left.
-            let first = pinned.first.get(partition).copied().filter(|_| *version > 1);
-            let wanted = first.max(slice.after.map(|after| after.offset + 1));
-            let start = slice.start.max(wanted.unwrap_or(0));
+            // A fork that resumes goes on with what is left.
+            let start = slice.start.max(pinned.first.get(partition).copied().unwrap_or(0));
             if start < slice.end && !self.partitions.contains_key(&partition) {
                 let client = match &self.client {
                     Some(client) => client,
@@ -44,8 +41,9 @@ impl Gaps {
         }
         let Some(client) = &self.client else { return Ok(()) };
         for (&partition, offsets) in &mut self.partitions {
-            let mut moved_at = Instant::now();
-            while offsets.position < slices[partition].end {
+            let (mut silence, end) =
+                (Silence::new(client, partition).map_err(|code| client.explain(code))?, slices[partition].end);
+            while offsets.position < end {
                 let next = offsets.position;
                 match offsets.next(GLANCE).map_err(|code| client.explain_fetch(code, &pinned.id, (partition, next)))? {
                     Some(found) if found > next => {
@@ -55,9 +53,8 @@ impl Gaps {
                         );
                         return Err(InputError::changed(&client.path, 0, how));
                     }
-                    Some(_) => moved_at = Instant::now(),
-                    None if moved_at.elapsed() > PATIENCE => return Err(client.explain(Code::OperationTimedOut)),
-                    None => {}
+                    Some(_) => {}
+                    None => silence.check(next, end).map_err(|code| client.explain(code))?,
                 }
             }
         }

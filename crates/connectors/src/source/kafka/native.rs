@@ -19,7 +19,7 @@ use rdkafka::{
     error::{KafkaError, RDKafkaErrorCode as Code},
 };
 
-use super::{connection::Client, retries::is_passing};
+use super::{connection::Client, listener::Listener, retries::is_passing, silence::Silence};
 
 /// A wait ends so often, to see whether it is still wanted.
 pub(super) const GLANCE: Duration = Duration::from_millis(20);
@@ -61,11 +61,11 @@ pub(super) struct Description {
 pub(super) struct Handle {
     topic: Owned<rd_kafka_topic_t>,
     name: CString,
-    pub consumer: BaseConsumer,
+    pub consumer: BaseConsumer<Listener>,
 }
 
 impl Handle {
-    pub fn new(consumer: BaseConsumer, name: &str) -> Result<Self, KafkaError> {
+    pub fn new(consumer: BaseConsumer<Listener>, name: &str) -> Result<Self, KafkaError> {
         let (name, client) = (CString::new(name)?, consumer.client().native_ptr());
         // SAFETY: the name is copied, and the field `topic` is dropped before the client.
         let topic =
@@ -104,17 +104,19 @@ impl Handle {
 
     /// The greatest timestamp in a partition's log, if that has any.
     pub fn newest_ms(&self, partition: usize, limit: Duration) -> Result<Option<i64>, Code> {
-        let (queue, asked) = (self.queue()?, TopicPartitionList::new());
-        // SAFETY: as in `settings`. The new entry belongs to `asked`.
+        let queue = self.queue()?;
+        self.list_offset(&queue, partition, rd_kafka_OffsetSpec_t::RD_KAFKA_OFFSET_SPEC_MAX_TIMESTAMP);
+        listed_offset(&self.answer(&queue, limit)?).map(|(_, time_ms)| Some(time_ms).filter(|time_ms| *time_ms >= 0))
+    }
+
+    /// Asks the partition's leader, with no regard to transactions.
+    fn list_offset(&self, queue: &Owned<rd_kafka_queue_t>, partition: usize, which: rd_kafka_OffsetSpec_t) {
+        let asked = TopicPartitionList::new();
+        // SAFETY: the request copies its arguments. The new entry belongs to `asked`.
         unsafe {
-            let entry = rd_kafka_topic_partition_list_add(asked.ptr(), self.name.as_ptr(), partition as i32);
-            (*entry).offset = rd_kafka_OffsetSpec_t::RD_KAFKA_OFFSET_SPEC_MAX_TIMESTAMP as i64;
+            (*rd_kafka_topic_partition_list_add(asked.ptr(), self.name.as_ptr(), partition as i32)).offset =
+                which as i64;
             rd_kafka_ListOffsets(self.consumer.client().native_ptr(), asked.ptr(), null(), queue.0);
-            let event = self.answer(&queue, limit)?;
-            let result = rd_kafka_event_ListOffsets_result(event.0);
-            let found = *list(rd_kafka_ListOffsets_result_infos, result).first().ok_or(Code::BadMessage)?;
-            check((*rd_kafka_ListOffsetsResultInfo_topic_partition(found)).err)?;
-            Ok(Some(rd_kafka_ListOffsetsResultInfo_timestamp(found)).filter(|time| *time >= 0))
         }
     }
 
@@ -144,13 +146,17 @@ impl Handle {
             unsafe {
                 let event = rd_kafka_queue_poll(queue.0, GLANCE.as_millis() as i32);
                 if let Some(event) = Owned::new(event, rd_kafka_event_destroy) {
-                    return check(rd_kafka_event_error(event.0)).map(|()| event);
+                    let error = check(rd_kafka_event_error(event.0));
+                    return error.map(|()| self.consumer.context().note_answer()).map(|()| event);
                 }
             }
             while let Some(Err(error)) = self.consumer.poll(Duration::ZERO) {
                 if let Some(refusal @ (Code::Authentication | Code::SSL)) = error.rdkafka_error_code() {
                     return Err(refusal);
                 }
+            }
+            if self.consumer.context().is_hung_up_on() {
+                return Err(Code::InvalidConfig);
             }
             Supervisor::checkpoint();
         }
@@ -209,6 +215,47 @@ impl Inquiry<'_> {
     }
 }
 
+/// Asks where a partition ends, and waits for no answer.
+pub(super) struct Probe {
+    queue: Owned<rd_kafka_queue_t>,
+    partition: usize,
+    client: Arc<Client>,
+}
+
+impl Probe {
+    pub fn new(client: &Arc<Client>, partition: usize) -> Result<Self, Code> {
+        Ok(Self { queue: client.handle.queue()?, partition, client: client.clone() })
+    }
+
+    /// A frozen leader closes no connection. So the others are asked about the topic too, from which the library learns who has
+    /// replaced it.
+    pub fn ask(&self) -> Result<(), Code> {
+        let Client { handle, canvass, .. } = &*self.client;
+        handle.list_offset(&self.queue, self.partition, rd_kafka_OffsetSpec_t::RD_KAFKA_OFFSET_SPEC_LATEST);
+        handle.inquire()?.ask(canvass.last_heard())
+    }
+
+    /// Among the answers that have come since the last call.
+    pub fn greatest_end(&self) -> Option<i64> {
+        // SAFETY: the queue is alive, and an event is its taker's.
+        let answers =
+            std::iter::from_fn(|| unsafe { Owned::new(rd_kafka_queue_poll(self.queue.0, 0), rd_kafka_event_destroy) });
+        answers.filter_map(|event| listed_offset(&event).ok()).map(|(offset, _)| offset).max()
+    }
+}
+
+/// The offset and the timestamp in an answer to [`Handle::list_offset`].
+fn listed_offset(event: &Owned<rd_kafka_event_t>) -> Result<(i64, i64), Code> {
+    // SAFETY: all that is read belongs to `event`.
+    unsafe {
+        check(rd_kafka_event_error(event.0))?;
+        let result = rd_kafka_event_ListOffsets_result(event.0);
+        let found = *list(rd_kafka_ListOffsets_result_infos, result).first().ok_or(Code::BadMessage)?;
+        let place = &*rd_kafka_ListOffsetsResultInfo_topic_partition(found);
+        check(place.err).map(|()| (place.offset, rd_kafka_ListOffsetsResultInfo_timestamp(found)))
+    }
+}
+
 /// The committed records of one partition, in order. A client can have only one for a partition at a time.
 pub(super) struct Cursor {
     next: Option<Owned<rd_kafka_message_t>>,
@@ -262,6 +309,17 @@ impl Cursor {
                 value,
             }))
         }
+    }
+
+    /// Waits for the next record, if there is one before `end`. The brokers must have all offsets up to there.
+    pub fn peek_before(&mut self, end: i64) -> Result<Option<Record<'_>>, Code> {
+        if self.position < end && self.peek(GLANCE)?.is_none() {
+            let mut silence = Silence::new(&self.client, self.partition as usize)?;
+            while self.position < end && self.peek(GLANCE)?.is_none() {
+                silence.check(self.position, end)?;
+            }
+        }
+        if self.position < end { self.peek(Duration::ZERO) } else { Ok(None) }
     }
 
     /// Passes the record that `peek` has given.

@@ -1,25 +1,22 @@
 //! Fetches one partition's slice of a batch, checks it against the cut, and makes rows of it.
 
-use std::{ops::Range, sync::Arc, time::Instant};
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray},
     datatypes::{DataType, Field, Schema, TimeUnit},
 };
 use baton_protocol::cuts::{Slice, TopicCut};
-use baton_sandbox::Supervisor;
 use baton_types::Topic;
-use rdkafka::error::RDKafkaErrorCode as Code;
 use serde::{Deserialize, Serialize};
 
 use super::{
     connection::Client,
     continuity::Approach,
-    cutter,
-    json::Rows,
-    native::{Cursor, GLANCE},
+    cutter::Entry,
+    json::{Rows, Unreadable},
+    native::Cursor,
     pool,
-    retries::PATIENCE,
 };
 use crate::{
     File, InputError,
@@ -105,34 +102,22 @@ impl SliceReader {
     fn fetch(&mut self, (mut cursor, client): (Cursor, Arc<Client>)) -> Result<(Vec<Fetched>, Vec<u8>)> {
         let PinnedSlice { ref topic_id, partition, until_ms, slice } = self.pinned;
         let mut values = Vec::with_capacity(CHUNK_BYTES.min(slice.bytes.saturating_sub(self.seen.bytes) as usize));
-        let (mut records, mut silent_since) = (Vec::new(), None);
-        while self.seen.records < slice.records && cursor.position < slice.end {
+        let mut records = Vec::new();
+        while self.seen.records < slice.records {
             if records.len() == self.wanted.batch_rows || values.len() >= CHUNK_BYTES {
                 self.fetching = Some((cursor, client));
                 return Ok((records, values));
             }
             let place = (partition, cursor.position);
-            let Some(record) = cursor.peek(GLANCE).map_err(|code| client.explain_fetch(code, topic_id, place))? else {
-                Supervisor::checkpoint();
-                if silent_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
-                    return Err(client.explain(Code::OperationTimedOut));
-                }
-                continue;
-            };
-            let is_old = slice.after.is_some_and(|after| record.offset <= after.offset)
-                && record.timestamp_ms < until_ms - self.topic.every_ms;
-            if is_old {
-                Supervisor::checkpoint();
-            } else {
-                cutter::add(&mut self.seen, &record, until_ms);
-                let value = record.value.map(|value| {
-                    values.extend_from_slice(value);
-                    values.len() - value.len()..values.len()
-                });
-                records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
-            }
+            let next = cursor.peek_before(slice.end).map_err(|code| client.explain_fetch(code, topic_id, place))?;
+            let Some(record) = next else { break };
+            Entry::of(&record).add_to(&mut self.seen, until_ms);
+            let value = record.value.map(|value| {
+                values.extend_from_slice(value);
+                values.len() - value.len()..values.len()
+            });
+            records.push(Fetched { offset: record.offset, timestamp_ms: record.timestamp_ms, value });
             cursor.advance();
-            silent_since = None;
         }
         drop(cursor);
         if self.seen != slice {
@@ -151,13 +136,7 @@ impl SliceReader {
         let (mut rows, mut rejects) = (Rows::new(&self.wanted.spec.columns), Vec::new());
         for record in records {
             let value = record.value.clone().map(|range| &values[range]);
-            let read = match value {
-                _ if record.timestamp_ms >= self.pinned.until_ms => {
-                    Err("it is dated over an hour ahead of the clock".into())
-                }
-                None => Err("it has no value".into()),
-                Some(value) => rows.add(value),
-            };
+            let read = value.ok_or(Unreadable::NoValue).and_then(|value| rows.add(value));
             match read {
                 Ok(()) => {}
                 Err(cause) if self.topic.has_rejects => rejects.push((record, value, cause)),
@@ -165,7 +144,7 @@ impl SliceReader {
                     // A list of runs shows only the path.
                     let path = format!("{}, partition {}, offset {}", self.topic, self.pinned.partition, record.offset);
                     let advice = "with `rejects: NAME` on the input, such records go to a table of that name";
-                    return Err(InputError::damaged(&path, format!("{cause}; {advice}")));
+                    return Err(InputError::unsupported(&path, format!("cannot be read: {cause}; {advice}")));
                 }
             }
         }
@@ -177,9 +156,14 @@ impl SliceReader {
             Arc::new(Int32Array::from_value(self.pinned.partition as i32, rejects.len())),
             Arc::new(Int64Array::from_iter_values(rejects.iter().map(|(record, ..)| record.offset))),
             Arc::new(TimestampMicrosecondArray::from_iter(times).with_timezone("UTC")),
-            Arc::new(StringArray::from_iter(rejects.iter().map(|(_, value, _)| value.map(String::from_utf8_lossy)))),
-            Arc::new(StringArray::from_iter_values(rejects.iter().map(|(.., cause)| cause))),
+            Arc::new(StringArray::from_iter(rejects.iter().map(|(_, value, _)| value.map(as_text)))),
+            Arc::new(StringArray::from_iter_values(rejects.iter().map(|(.., cause)| cause.to_string()))),
         ];
         Ok(RecordBatch::try_new(rejects_schema().into(), columns).expect("they are its columns"))
     }
+}
+
+/// No text in PostgreSQL may have U+0000, and a reject must not stop the run that delivers it there.
+fn as_text(value: &[u8]) -> String {
+    String::from_utf8_lossy(value).replace('\0', "\u{fffd}")
 }

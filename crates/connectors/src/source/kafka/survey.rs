@@ -1,13 +1,18 @@
-//! What a submission fixes of a topic: which one it is, and where its records begin.
+//! What a submission fixes of a topic: which one it is, where its records begin, and when its batches end.
 
 use arrow::datatypes::{Field, Schema};
-use baton_protocol::cuts::Timetable;
-use baton_types::Topic;
-use rdkafka::{Offset, error::RDKafkaErrorCode as Code};
+use baton_protocol::cuts::{Landmark, Slice, Timetable};
+use baton_types::{Topic, TopicStart};
+use rdkafka::Offset;
 use serde::{Deserialize, Serialize};
 
-use super::{connection::Client, now_ms, reader::rejects_schema, retries::patiently};
-use crate::{InputError, InputSpec, error::Result, source::Survey};
+use super::{
+    connection::Client,
+    now_ms,
+    reader::rejects_schema,
+    start::{Start, offsets_at, resolve},
+};
+use crate::{InputSpec, error::Result, source::Survey};
 
 /// A topic that is quiet now may not stay so, and a plan for no rows would suit it badly then.
 const LEAST_EXPECTED_ROWS: u64 = 25_000;
@@ -20,11 +25,33 @@ const RECENT_MS: i64 = 10_000;
 pub struct PinnedTopic {
     /// See [`baton_protocol::cuts::TopicCut::topic_id`].
     pub(super) id: String,
-    /// For each partition, the first offset with a timestamp of at least `from`, or else its end. For a fork that goes on
-    /// with what is left, it is the end. No record from there on may be missed.
+    /// For each partition, the run's first offset, or its end if the run [resumes](Self::resumes). No record from there on may
+    /// be missed.
     pub(super) first: Vec<i64>,
     /// When its batches end.
     pub timetable: Timetable,
+    /// The last committed record before each of `first`, where one is known.
+    #[serde(default)]
+    pub(super) after: Vec<Option<Landmark>>,
+    /// Whether it is a fork's, and begins where [`resume`](super::resume) has said.
+    #[serde(default)]
+    pub resumes: bool,
+}
+
+impl PinnedTopic {
+    /// The beginnings of the first batch.
+    pub(super) fn first_slices(&self) -> Vec<Slice> {
+        self.first
+            .iter()
+            .enumerate()
+            .map(|(at, &first)| Slice::empty(first, *self.after.get(at).unwrap_or(&None)))
+            .collect()
+    }
+
+    /// What users compare. The landmarks only guard the start, and may expire between two runs that read the same.
+    pub(crate) fn shown(&self) -> String {
+        serde_json::json!({"id": self.id, "first": self.first, "timetable": self.timetable}).to_string()
+    }
 }
 
 /// The table of an input's rejects has no pin of its own.
@@ -32,69 +59,31 @@ pub(crate) fn survey(topic: &Topic, spec: &InputSpec) -> Result<(Survey, Option<
     if topic.rejects_of.is_some() {
         return Ok((Survey::new(rejects_schema(), EXPECTED_REJECTS), None));
     }
-    let (client, now_ms) = (Client::new(topic, &[])?, now_ms());
+    let client = Client::inquirer(topic)?;
     let (id, partitions) = client.describe()?;
     client.check_uncompacted()?;
-    // This comes first, so that no record which arrives meanwhile is passed over.
-    let ends = client.edges(partitions, Offset::End)?;
-    let offsets_at = |time_ms: i64| -> Result<Vec<i64>> {
-        let found = client.offsets(partitions, Offset::Offset(time_ms))?;
-        Ok(found.into_iter().zip(&ends).map(|(found, end)| found.unwrap_or(*end)).collect())
+    let (ends, skipped_ms) = (client.edges(partitions, Offset::End)?, topic.span_ms(topic.base));
+    let resumes = topic.base > 0 && matches!(topic.from, TopicStart::Time(_));
+    let Start { slices, time_ms } = match topic.from {
+        TopicStart::Time(from_ms) if resumes => Start {
+            slices: ends.iter().map(|&end| Slice::empty(end, None)).collect(),
+            time_ms: from_ms.saturating_add(skipped_ms),
+        },
+        _ => resolve(topic, &topic.from, &client, (&id, partitions))?,
     };
-    let first = offsets_at(topic.from_ms)?;
-    if !topic.begins_later
-        && let Some((partition, oldest)) = first_incomplete(topic, partitions)?
-    {
-        let problem = format!(
-            "may no longer have all records since `from`: those before offset {oldest} of partition {partition} have expired; \
-             give a later `from`: after that partition's oldest record, or one that has yet to come"
-        );
-        return Err(InputError::path(&client.path, problem));
-    }
 
     let per_batch = |starts: &[i64], ends: &[i64], span_ms: i64| {
         let records: i64 = starts.iter().zip(ends).map(|(start, end)| end - start).sum();
         (records as f64 * topic.every_ms as f64 / span_ms as f64) as u64
     };
-    let recent_ms = RECENT_MS.max(topic.every_ms);
-    let rows = per_batch(&first, &offsets_at(topic.until_ms(1))?, topic.every_ms)
-        .max(per_batch(&first, &ends, topic.every_ms.max(now_ms - topic.from_ms)))
-        .max(per_batch(&offsets_at(now_ms - recent_ms)?, &ends, recent_ms));
-    let first = if topic.begins_later { ends } else { first };
-    let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: topic.from_ms as u64 };
+    let (first, after): (Vec<_>, _) = slices.iter().map(|slice| (slice.start, slice.after)).unzip();
+    let (now_ms, recent_ms) = (now_ms(), RECENT_MS.max(topic.every_ms));
+    let begins = if resumes { &offsets_at(&client, time_ms, &ends)? } else { &first };
+    let rows = per_batch(begins, &offsets_at(&client, time_ms.saturating_add(topic.every_ms), &ends)?, topic.every_ms)
+        .max(per_batch(begins, &ends, topic.every_ms.max(now_ms - time_ms)))
+        .max(per_batch(&offsets_at(&client, now_ms - recent_ms, &ends)?, &ends, recent_ms));
+    let timetable = Timetable { every_ms: topic.every_ms as u64, from_ms: time_ms - skipped_ms };
     let fields = Vec::from_iter(spec.columns.iter().map(|it| Field::new(&it.name, it.data_type.clone(), true)));
-    Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(PinnedTopic { id, first, timetable })))
-}
-
-/// A partition whose removed records are not known to be older than `from`, and its oldest offset.
-///
-/// The topic's retention proves nothing: it may have been shorter, and records can be deleted on request.
-fn first_incomplete(topic: &Topic, partitions: usize) -> Result<Option<(usize, i64)>> {
-    if now_ms() <= topic.from_ms {
-        return Ok(None);
-    }
-    let (client, from) = (Client::inquirer(topic)?, Offset::Offset(topic.from_ms));
-    let (first, oldest) = (client.offsets(partitions, from)?, client.edges(partitions, Offset::Beginning)?);
-    let ends = client.edges(partitions, Offset::End)?;
-    for partition in (0..partitions).filter(|&it| oldest[it] > 0) {
-        let follows_older = |first: Option<i64>| first > Some(oldest[partition]);
-        let is_whole = match first[partition] {
-            found @ Some(_) => follows_older(found),
-            // The brokers know the dates of deleted records for as long as they keep the segment. Their search ends in
-            // that segment, so it may find nothing although later ones have such records.
-            None => match patiently(|limit| client.handle.newest_ms(partition, limit)) {
-                Ok(Some(newest_ms)) if newest_ms < topic.from_ms => true,
-                // It may only just have come.
-                Ok(Some(_)) => follows_older(client.offsets(partitions, from)?[partition]),
-                Ok(None) | Err(Code::UnsupportedFeature | Code::UnsupportedVersion) => {
-                    oldest[partition] < ends[partition]
-                }
-                Err(code) => return Err(client.explain(code)),
-            },
-        };
-        if !is_whole {
-            return Ok(Some((partition, oldest[partition])));
-        }
-    }
-    Ok(None)
+    let pinned = PinnedTopic { id, first, timetable, after, resumes };
+    Ok((Survey::new(Schema::new(fields), rows.max(LEAST_EXPECTED_ROWS)), Some(pinned)))
 }

@@ -16,7 +16,7 @@ use object_store::{
 };
 use reqwest::{Body, Certificate, Client, ClientBuilder, redirect::Policy};
 
-use super::{refusal::Refusal, silence::Silence, window::Window};
+use super::{refusal::Refusal, settings::is_true, silence::Silence, window::Window};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
@@ -60,8 +60,7 @@ pub(super) struct Connector(pub Option<Arc<Silence>>, pub Arc<Window>);
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp).unwrap_or_default();
-        let builder =
-            client().https_only(!["true", "1", "on", "yes"].contains(&allow_http.to_ascii_lowercase().as_str()));
+        let builder = client().https_only(!is_true(&allow_http));
         let builder = if self.0.is_some() { builder } else { builder.read_timeout(UPLOAD_TIMEOUT) };
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
@@ -135,7 +134,7 @@ fn name_at_start(text: &str) -> String {
     text.chars().take_while(|it| it.is_ascii_alphanumeric() || matches!(it, '.' | '-')).take(64).collect()
 }
 
-/// A URL is left out, as one that asks for credentials has a token in it.
+/// The URL is left out, as the caller names the object.
 fn failure(error: reqwest::Error) -> HttpError {
     if error.is_builder() {
         let cause = "its address is no https:// URL; for plain HTTP set AWS_ALLOW_HTTP=true";

@@ -1,12 +1,14 @@
 //! Objects in S3, or in a store that speaks its protocol: listing them, and pinning each to its version.
 //!
-//! The endpoint, region and credentials are the worker's own, from the `AWS_*` variables. A workflow cannot set them.
+//! The endpoint, region and credentials are the worker's own, from the `AWS_*` variables or its profile. A workflow cannot set them.
 
+mod credentials;
 mod http;
 mod object;
 mod pending;
 mod refusal;
 mod retries;
+mod settings;
 mod silence;
 mod window;
 
@@ -16,13 +18,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{
     BackoffConfig, Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::AmazonS3,
     client::{HttpError, HttpErrorKind},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 use parking_lot::Mutex;
 
+use self::{
+    credentials::NoCredentials, object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window,
+};
 pub(crate) use self::{
     http::client,
     pending::{Pending, wait},
@@ -32,7 +37,6 @@ pub use self::{
     retries::{READ_PATIENCE, ReadDelay, ReadRetries},
     window::{limit_bucket_reads, share_buckets, spare_the_network},
 };
-use self::{object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window};
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
 use crate::{
     File, InputError, confine,
@@ -293,8 +297,7 @@ pub fn s3_client(bucket: &str) -> Result<AmazonS3> {
 }
 
 fn connect(bucket: &str, retry: RetryConfig, connector: http::Connector) -> Result<AmazonS3> {
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let store = builder.with_retry(retry).with_http_connector(connector).build();
+    let store = settings::builder(bucket)?.with_retry(retry).with_http_connector(connector).build();
     store.map_err(|error| InputError::denied(bucket, format!("the AWS_* variables are wrong: {error}")))
 }
 
@@ -312,6 +315,8 @@ fn stat(path: &str, object: ObjectMeta) -> Result<Stat> {
 fn request_error(path: &str, error: &Error) -> InputError {
     if let Error::InvalidPath { source } = error {
         return InputError::path(path, format!("holds an object whose name cannot be read; rename it: {source}"));
+    } else if let Some(cause) = cause_of_type::<NoCredentials>(error) {
+        return InputError::denied(path, cause);
     }
     let answer = cause_of_type::<object_store::RetryError>(error).and_then(|answer| {
         Some(Refusal {
@@ -344,12 +349,14 @@ fn outage(path: &str, cause: impl Display) -> InputError {
     InputError::Io { path: path.into(), cause: format!("the object store: {cause}"), transient: true }
 }
 
-fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
-    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+fn causes<'a>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> impl Iterator<Item = &'a (dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error), |error| error.source())
 }
 
 /// The outer errors repeat it, with a count of milliseconds that would make each status differ.
-fn first_cause(error: &Error) -> &dyn std::error::Error {
+fn first_cause<'a>(error: &'a (dyn std::error::Error + 'static)) -> &'a dyn std::error::Error {
     causes(error).last().expect("an error is its own first cause")
 }
 

@@ -1,0 +1,49 @@
+//! Tells a leader that holds records back from one that is gone.
+//!
+//! Under a quota a fetch may bring nothing for minutes, while other readers have their turn, and so it may behind an open
+//! transaction. To give up then would undo all that has been read. So the leader is asked, on the fetches' own connection.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use baton_sandbox::Supervisor;
+use rdkafka::error::RDKafkaErrorCode as Code;
+
+use super::{connection::Client, native::Probe, retries::PATIENCE};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Watches over the wait for one partition's records.
+pub(super) struct Silence {
+    probe: Probe,
+    /// That of the last check.
+    position: Option<i64>,
+    heard_at: Instant,
+    asked_at: Instant,
+}
+
+impl Silence {
+    pub fn new(client: &Arc<Client>, partition: usize) -> Result<Self, Code> {
+        let now = Instant::now();
+        Ok(Self { probe: Probe::new(client, partition)?, position: None, heard_at: now, asked_at: now })
+    }
+
+    /// For a reader that is at `position`, and waits for the offsets before `end`. It fails once the reader has long stood
+    /// still, and no leader has said meanwhile that it has those.
+    pub fn check(&mut self, position: i64, end: i64) -> Result<(), Code> {
+        Supervisor::checkpoint();
+        let now = Instant::now();
+        if self.position.replace(position) != Some(position) {
+            (self.heard_at, self.asked_at) = (now, now);
+        } else if now - self.asked_at >= PROBE_INTERVAL {
+            if self.probe.greatest_end() >= Some(end) {
+                self.heard_at = now;
+            }
+            self.asked_at = now;
+            self.probe.ask()?;
+        }
+        if now - self.heard_at > PATIENCE { Err(Code::OperationTimedOut) } else { Ok(()) }
+    }
+}

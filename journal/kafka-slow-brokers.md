@@ -1,0 +1,30 @@
+# When a read of Kafka is given up
+
+## The problem
+
+A reader gave up after 15 s without a record. That ended the epoch, and the next fetched the whole batch again, so a batch that was slow once never ended. These are single runs of b5b3acb8, with three workers and a real broker:
+
+| one batch | limit | outcome |
+| --- | --- | --- |
+| 24 MB in 1 partition | a quota of 512 KiB/s | read in 110 s |
+| 24 MB in 8 partitions | the same | not read in 170 s, and five epochs |
+| 12 MB in 8 partitions | a link of 512 KiB/s | not read in 150 s, and five epochs |
+
+Under a quota, the readers share one allowance, and a broker answers those that are over it with no records. On the slow link, a fetch of 8 MiB takes longer than the 5 s that a request had.
+
+## The options
+
+| option | against |
+| --- | --- |
+| More patience | No figure is enough, and a worker that is cut off keeps its run for as long. |
+| The library's notices of throttling | `rdkafka` does not pass them on, and they say nothing of a slow link. |
+| Ask on another connection | It answers although the fetches' own is stuck. |
+| **Ask the leader on the fetches' connection, without blocking** | two small requests a second for each reader that waits |
+
+`kafka/silence.rs` asks where the partition ends. An answer that covers the wanted offsets renews the patience. That also covers an open transaction, whose own check is gone.
+A fetch now has 20 s, and at most 4 MiB. The short timeout was what found a frozen leader's successor, so each probe also asks the other replicas about the topic.
+
+## A wrong protocol
+
+A broker that expects TLS or a login just hangs up. In eight of the nine wrong pairs of listener and `security.protocol` that were tried, librdkafka's error codes were those of a broker that is down.
+Its log does, so `kafka/listener.rs` looks for its hints. They count only for a client that has had no answer 2 s later, as a broker that dies hangs up too.
