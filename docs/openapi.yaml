@@ -72,7 +72,7 @@ paths:
         - {name: owner, in: query, schema: {type: string}, description: "Only this person's."}
         - {name: name, in: query, schema: {type: string}, description: "Only those of the workflow with this name."}
         - {name: phase, in: query, schema: {enum: [queued, running, paused, finished, failed, cancelled]}, description: "Only those in this phase."}
-        - {name: active, in: query, schema: {type: boolean}, description: "Only those that have not ended."}
+        - {name: active, in: query, schema: {type: boolean}, description: "Only those that have not ended, or have yet to deliver."}
         - {name: ended_before_ms, in: query, schema: {type: integer}, description: "Only those that ended before this moment."}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}}}}
@@ -114,10 +114,10 @@ paths:
     post:
       operationId: control
       summary: "Pauses, resumes or cancels a run. For its owner or an admin."
-      description: No version is saved after a pause or a cancel has been answered.
+      description: No version is saved after a pause or a cancel has been answered. `redeliver` has it delivered from its first version again, to the databases that have lost its progress.
       parameters:
         - $ref: "#/components/parameters/id"
-        - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel]}}
+        - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel, redeliver]}}
         - $ref: "#/components/parameters/orders"
         - $ref: "#/components/parameters/command"
         - $ref: "#/components/parameters/meant"
@@ -628,7 +628,9 @@ components:
         expected_end_ms: {type: [integer, "null"], description: "While it is queued or running, when it is expected to finish. Null for an endless run, or one with a stream."}
         began_at_ms: {type: [integer, "null"], description: When it first left the queue.}
         ended_at_ms: {type: [integer, "null"], description: "When it finished, failed or was cancelled."}
-        orders: {type: integer, description: "How many submissions, pauses, resumes, cancels and deletes this id has had."}
+        ended_by: {enum: [until, iterations, null], description: "Why it finished. Null before that, or if release 0.1 has finished it."}
+        converged: {type: [boolean, "null"], description: "Whether its `until` came true, if it has one and `ended_by` is known."}
+        orders: {type: integer, description: "How many submissions, deletes and other orders this id has had."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
         settings: {type: string, description: "Its parameters, as in `rate=0.5, target=400`. A long line is cut short."}

@@ -110,6 +110,7 @@ def test_a_restored_cluster_delivers_only_on_request_and_only_after_the_same_row
         with Cluster(tmp_path / "old", 2, BATON_POSTGRES_CLAIMS=database.url) as old:
             run = fed_run(old, tmp_path / "run")
             run.advance(2)
+            wait_for("the delivery", lambda: delivery(old, run.id)["version"] == 2)
             old.command("backup", "--to", tmp_path / "backups")
             run.advance(4)
             wait_for("the delivery", lambda: delivery(old, run.id)["version"] == 4)
@@ -130,6 +131,8 @@ def test_a_restored_cluster_delivers_only_on_request_and_only_after_the_same_row
                 assert wait_for_reason(new, run.id, "differs")["version"] == 2
                 assert database.query(query) == before
                 database.query("DELETE FROM queue; DELETE FROM totals; DELETE FROM baton_progress WHERE version >= 0")
+                wait_for_reason(new, run.id, "baton redeliver")
+                new.command("redeliver", run.id)
             else:
                 run.finish()
             new.command("status", run.id, "--follow")

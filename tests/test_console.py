@@ -385,3 +385,23 @@ def test_a_run_is_amended_forked_previewed_and_compared(page, tmp_path):
         os.kill((victim := cluster.nodes("worker")[2])["pid"], signal.SIGKILL)
         page.goto(address(cluster))
         expect(page.locator("#view > :first-child")).to_have_text(f"1 worker down: {victim['name']}")
+
+
+def test_a_run_shows_that_it_has_not_converged_and_is_active_until_it_is_delivered(page, tmp_path):
+    (workflow := tmp_path / "workflow.yaml").write_text(
+        "loop: {iterations: 2, until: SELECT false}\nsteps: {s: SELECT 1 AS n}\n"
+        "sinks: {queue: {from: s, postgres: {connection: claims}}}"
+    )
+    with Postgres() as database, Cluster(tmp_path / "cluster", 2, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        database.query(
+            "CREATE TABLE queue (_run text, _uid text, _version int, _row int, n int CONSTRAINT once UNIQUE)"
+        )
+        cluster.wait_for_phase(run := cluster.submit(workflow, tmp_path), "finished")
+        page.goto(address(cluster))
+        expect(card(page, "Runs")).to_contain_text(re.compile("1 active of 1.*once"))
+        database.query("ALTER TABLE queue DROP CONSTRAINT once")
+        expect(card(page, "Runs")).to_contain_text(re.compile("0 active of 1.*never true"), timeout=30_000)
+        page.get_by_role("link", name=run).click()
+        expect(page.locator("dl.facts")).to_contain_text("Ended byiterations")
+        expect(page.locator("p.notice")).to_contain_text("never true")
+        page.goto("about:blank")

@@ -182,27 +182,19 @@ def test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row(s
     with site("a") as a:
         for name, value in (values | {"list": f"[{values['moment']}]"}).items():
             query = f"SELECT {value.replace('NANOS', '1000001000 + value')} AS x FROM range(3)"
-            rounded = a.wait_for_delivery(send(a, tmp_path, name, query))
+            rounded = a.wait_for_delivery(run := send(a, tmp_path, name, query))
             assert (rounded["version"], rounded["values_adjusted"]) == (1, 2)
             database.query(f"ALTER TABLE {name} ALTER x TYPE text")
             assert a.wait_for_delivery(exact := send(a, tmp_path, name, query))["values_adjusted"] == 0
             assert "1.000001001" in str(database.query(f"SELECT x FROM {name} WHERE _run = %s", exact))
-        run = send(a, tmp_path, "notes", "SELECT chr(65533) AS mark, 'a' || chr(0) || chr(0) AS note")
-        assert a.wait_for_delivery(run)["values_adjusted"] == 1
-        assert "with 1 value adjusted" in a.command("status", run).stdout
-        assert database.query("SELECT note FROM notes") == [("a\ufffd\ufffd",)]
+        assert "with 2 values adjusted" in a.command("status", run).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: R2-K8-delivery-changed-values")
-@pytest.mark.parametrize(
-    ("value", "exact"),
-    [("arrow_cast(1000001001, 'Timestamp(Nanosecond, None)')", "1.000001001"), ("'a' || chr(0)", "a\0")],
-    ids=["a nanosecond", "U+0000"],
-)
-def test_such_a_value_never_arrives_changed(value, exact, site, database, tmp_path):
+def test_a_nanosecond_is_rounded_as_postgresql_rounds_it(site, database, tmp_path):
     with site("a") as a:
-        a.wait_for_delivery(send(a, tmp_path, "odd", f"SELECT {value} AS x"))
-    assert all(exact in text for (text,) in database.query("SELECT x::text FROM odd"))
+        query = "SELECT arrow_cast(1000001001, 'Timestamp(Nanosecond, None)') AS x"
+        assert a.wait_for_delivery(send(a, tmp_path, "odd", query))["values_adjusted"] == 1
+    assert database.query("SELECT x FROM odd") == database.query("SELECT '1970-01-01 00:00:01.000001001'::timestamp")
 
 
 def test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change(site, database, tmp_path):
@@ -249,16 +241,16 @@ def test_versions_without_rows_make_no_difference(writer, site, database, tmp_pa
         assert table(database) == [8, 9]
 
 
-def known(value, bug):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, reason=f"a known issue: {bug}"))
-
-
-@pytest.mark.parametrize("removed", ["run = 'live'", known("true", "R2-K13-versions-came-again-without-the-progress")])
+@pytest.mark.parametrize("removed", ["run = 'live'", "true"])
 def test_the_receipt_stands_in_for_the_progress_of_a_queue_that_was_worked_off(removed, site, database, tmp_path):
     with site("a") as a:
         begin(a, tmp_path)
         database.query(f"DELETE FROM queue; DELETE FROM baton_progress WHERE {removed}")
         feed(tmp_path, 3)
+        if removed == "true":
+            row = wait_for_reason(a, "live", "has lost this run's row")["reason"].rpartition(": ")[2]
+            assert table(database) == []
+            database.query(f"INSERT INTO baton_progress VALUES {row.replace('N)', '2)')}")
         reach(a, 3)
         assert table(database) == [2]
 

@@ -1,5 +1,7 @@
 """Open bugs of restored runs and of lifted restrictions."""
 
+import shutil
+
 import pytest
 from deltalake import write_deltalake
 
@@ -8,8 +10,8 @@ from harness.postgres import Postgres
 from harness.secured import SecuredCluster
 from test_backup import submit
 from test_backup_commits import feed
-from test_delivery_histories import begin, reach, take_over
-from test_postgres import delivery
+from test_delivery_histories import begin, reach, table, take_over
+from test_postgres import wait_for_reason
 from test_real_sources import REFUSED, ROWS, people, reading
 
 
@@ -26,7 +28,6 @@ sinks: {o: {from: q}}
 """
 
 
-@known("R2-N-lake-an-empty-log-folder-fails-a-run.md")
 def test_a_restored_run_waits_for_the_files_of_an_empty_log_folder(tmp_path):
     write_deltalake((data := tmp_path / "data") / "delta", ROWS)
     with Cluster(tmp_path / "a", 2) as a:
@@ -39,16 +40,18 @@ def test_a_restored_run_waits_for_the_files_of_an_empty_log_folder(tmp_path):
         b.command("restore", "--from", tmp_path / "place")
         wait_for("a stop", lambda: b.status("live")["phase"] in ("paused", "failed"))
         assert (status := b.status("live"))["phase"] == "paused", status["reason"]
+        # A copy brings the log first.
+        shutil.copytree(tmp_path / "real/delta/_delta_log", data / "delta/_delta_log", dirs_exist_ok=True)
+        epoch = b.wait_for_pause("live", "no worker sees")["epoch"]
+        waiting = b.wait_for_status("live", "more attempts", lambda it: it["epoch"] > epoch + 1)
+        shutil.copytree(tmp_path / "real", data, dirs_exist_ok=True)
+        b.wait_for_version("live", waiting["saved_version"] + 1)
 
 
-@known("R2-B3-a-restored-run-with-retain-never-delivered.md")
-def test_a_restored_run_with_retain_delivers_without_copies_of_its_receipt(tmp_path):
+def test_a_restored_run_with_retain_waits_for_a_step_by_hand_without_copies_of_its_receipt(tmp_path):
     def step(cluster):
         feed(tmp_path, version := len(list(tmp_path.glob("days/*"))) + 1)
         return cluster.wait_for_version("live", version)
-
-    def is_settled():
-        return (now := delivery(b, "live"))["version"] == last or "cannot be compared" in (now["reason"] or "")
 
     with Postgres() as database:
         with Cluster(tmp_path / "a", 2, BATON_POSTGRES_CLAIMS=database.url) as a:
@@ -61,8 +64,10 @@ def test_a_restored_run_with_retain_delivers_without_copies_of_its_receipt(tmp_p
         with Cluster(tmp_path / "b", 2, BATON_POSTGRES_CLAIMS=database.url) as b:
             take_over(b, tmp_path)
             last = step(b)["saved_version"]
-            wait_for("a delivery or a refusal", is_settled)
-            assert (now := delivery(b, "live"))["version"] == last, now["reason"]
+            wait_for_reason(b, "live", "cannot be compared")
+            database.query("DELETE FROM baton_progress WHERE uid = %s", f"receipt {b.status('live')['uid']}")
+            reach(b, last)
+            assert table(database) == list(range(last))
 
 
 @known("R2-N-security-a-lifted-restriction-opened-its-runs.md")

@@ -251,6 +251,9 @@ def test_a_run_is_not_deleted_on_the_word_of_a_database_that_can_no_longer_be_as
     refused = cluster.command("delete", run.id, check=False)
     assert refused.returncode != 0 and "--force" in refused.stderr
     database.restore()
+    wait_for_reason(cluster, run.id, "baton redeliver")
+    assert cluster.command("delete", run.id, check=False).returncode != 0
+    cluster.command("redeliver", run.id)
     wait_for_tables(database, cluster, run, run.last)
     # The version from before the restore is shown until the reason goes.
     wait_for("a new report", lambda: not (it := delivery(cluster, run.id))["reason"] and it["version"] == run.last)
@@ -293,7 +296,7 @@ def wait_for_new_session(database):
 
 @contextlib.contextmanager
 def failed_over(database, folder, version=None):
-    """A run has been delivered to `database`, which lives on, read-only. Its successor has none of the rows."""
+    """A run has been delivered to `database`, which lives on, read-only. Its successor has only the first mark."""
     with Postgres() as standby:
         standby.query(TABLES)
         configure(standby, "default_transaction_read_only", "on")
@@ -302,6 +305,12 @@ def failed_over(database, folder, version=None):
             run = fed_run(cluster, folder)
             run.advance(version) if version else run.finish()
             wait_for_tables(database, cluster, run, version or run.last)
+            uid = cluster.status(run.id)["uid"]
+            standby.query(
+                "BEGIN READ WRITE; CREATE TABLE baton_progress "
+                "(uid text, connection text, run text, version bigint, PRIMARY KEY (uid, connection)); "
+                f"INSERT INTO baton_progress VALUES ('{uid}', 'claims', '{run.id}', 0); COMMIT"
+            )
             wait_for_new_session(database)
             configure(database, "default_transaction_read_only", "on")
             yield standby, cluster, run
@@ -490,17 +499,17 @@ def test_also_from_a_writer_whose_path_falls_silent_in_mid_transaction(database,
             database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: N-delivery-a-fourth-silent-cut-in-one-version")
-def test_also_if_that_happens_four_times_in_one_version(database, tmp_path):
+def test_the_fourth_time_in_one_version_that_may_take_a_minute(database, tmp_path):
     at_gate = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
     database.query(GATE.format(MOMENTS["before_commit"]) + "; INSERT INTO gate VALUES (true)")
     with two_paths(database, tmp_path) as (cluster, paths):
-        fed_run(cluster, tmp_path).advance(1)
-        # On a slow host the first 30 s of holding back may be nearly over by the fourth cut. Later waits are longer.
-        for _ in range(8):
+        (run := fed_run(cluster, tmp_path)).advance(1)
+        for seconds in 22, 22, 22, 60:
             (copier,) = wait_for("the copy", lambda: database.query(at_gate))
-            break_the_writers_path(cluster, paths, BreakablePath.silence, 22)
+            break_the_writers_path(cluster, paths, BreakablePath.silence, seconds)
             database.query("SELECT pg_terminate_backend(%s, 60000)", *copier)
+        database.query("DELETE FROM gate")
+        wait_for_tables(database, cluster, run, 1)
 
 
 @contextlib.contextmanager

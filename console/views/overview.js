@@ -46,9 +46,14 @@ function downWorkers(workers) {
   return names.length > 0 && h("p.notice.outcome.down.now", `${count(names.length, "worker")} down: ${listed}`);
 }
 
+const reasonOf = (run) =>
+  run.reason ??
+  run.deliveries.find(({ reason }) => reason)?.reason ??
+  (run.converged === false ? "“until” was never true" : null);
+
 function listRuns(runs, redraw) {
   if (!runs.length) return card("Runs", null, empty("No runs yet. Start one with ", h("code", "baton submit"), "."));
-  const isActive = (run) => ["queued", "running", "paused"].includes(run.phase);
+  const isActive = (run) => !hasEnded(run) || run.deliveries.some(({ version }) => version < run.saved_version);
   const words = choice.search.toLowerCase().split(/\s+/);
   const textOf = (run) =>
     [run.id, run.name, run.owner, run.phase, run.settings, run.parent?.run].join(" ").toLowerCase();
@@ -83,7 +88,7 @@ function listRuns(runs, redraw) {
     ["Workers", (run) => run.workers.length, "number"],
     ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString()],
     ["Duration", duration, "number"],
-    ["Reason", (run) => run.reason?.split("\n")[0], "quiet prose"],
+    ["Reason", (run) => reasonOf(run)?.split("\n")[0], "quiet prose"],
   ];
   const more = found.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
   const total = runs.length > MAX_RUNS ? "" : ` of ${runs.length}`;

@@ -82,6 +82,7 @@ function heading(status, place) {
         "dl.facts",
         fact("Saved versions", progress(status)),
         duration(status) && fact("Duration", duration(status)),
+        status.ended_by && fact("Ended by", status.ended_by),
         fact("Owner", status.owner),
         parent && fact("Fork of", h("a", { href: new Place(parent.run, place.tab).href }, parentInWords(parent))),
         fact("Runs on", count(status.workers.length, "worker")),
@@ -91,6 +92,7 @@ function heading(status, place) {
       ),
     ),
     status.reason && h("p.notice", { class: status.phase }, status.reason),
+    status.converged === false && h("p.notice", "The iterations ran out, and “until” was never true."),
     status.deliveries.map(({ sink, reason }) => reason && h("p.notice", `${sink} is not being delivered: ${reason}`)),
     status.deliveries.map(
       ({ table, rows_not_taken: rows }) =>

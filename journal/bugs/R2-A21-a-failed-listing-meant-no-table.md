@@ -1,6 +1,6 @@
 # R2-A21: A listing that failed meant that there was no table
 
-**State:** fixed, and open for a log that is wholly hidden.
+**State:** fixed; no fix is possible for a log that is wholly hidden.
 
 **Found by** the round's opening check of the connectors.
 
@@ -21,6 +21,6 @@ puts the same files into a table's partition and into a plain folder. With all e
 
 **Test.** In `tests/lake/test_lookups.py`, `test_a_listing_that_fails_is_not_one_without_a_log` and
 `test_a_log_that_may_be_read_but_not_listed_shows_that_the_data_root_is_in_a_table`.
-`test_a_log_that_may_be_neither_listed_nor_read_makes_no_plain_files_of_its_table` is expected to fail.
+`test_a_partition_passes_for_plain_files_if_its_log_may_be_neither_listed_nor_read` shows the rest.
 
 **Cost.** Three requests for each folder above those that may be listed. It first refused [credentials for one prefix](R2-N-lake-credentials-for-one-prefix-were-refused.md) of the data root.

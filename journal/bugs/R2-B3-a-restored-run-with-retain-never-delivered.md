@@ -17,4 +17,5 @@ version up to which its rows are right.
 **Cost.** One row of `baton_progress` for each run, and one for each span of retained versions.
 
 **Left.** If a42355aa delivered beyond the backup, there is no such copy, and nothing to compare. The status says so, and how to go on without
-removing a delivered row.
+removing a delivered row. No fix is possible, as equal and different deliveries leave the same to compare
+(`tests/test_open_cases.py::test_a_restored_run_with_retain_waits_for_a_step_by_hand_without_copies_of_its_receipt`).

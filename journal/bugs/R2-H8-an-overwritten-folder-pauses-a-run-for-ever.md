@@ -12,7 +12,9 @@ the folder was mounted.
 (`Probe::is_replaced`). Markers, notes and empty files are none. As for any change, the run fails only if no worker can read the
 file, and most machines find that. An empty or absent folder may be a missing mount, so it still pauses the run.
 
-**Test.** `test_a_folder_that_is_written_anew_under_other_names_fails_the_run` in `tests/faults/test_standstills.py`.
+**Taken back.** A half-copied folder looks the same, so [a missing file now always pauses](R2-N-lake-an-empty-log-folder-fails-a-run.md).
+
+**Test.** `test_a_folder_that_is_written_anew_under_other_names_pauses_the_run_until_its_files_are_back` in `tests/faults/test_standstills.py`.
 
 **Cost.** A run fails if no machine has its mount, and most have stray data files in the bare mount point. A fork goes on from it.
 

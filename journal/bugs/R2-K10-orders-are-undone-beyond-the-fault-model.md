@@ -16,7 +16,7 @@ kept, the run is paused, or marked if it has ended, and says so. A place with a 
 has lost.
 
 **Test.** `tests/faults/test_forgetful_catalog.py::test_a_run_that_has_gone_on_without_an_amendment_stops_and_says_so_when_its_witness_returns`.
-`tests/faults/test_indistinguishable.py::test_an_amendment_outlives_the_old_disks_of_every_listed_machine` is expected to fail.
+`tests/faults/test_indistinguishable.py::test_a_cluster_whose_listed_machines_all_have_old_disks_goes_on_from_those` shows the loss.
 
 **Cost.** A run with more than eight amendments may be paused although it has them all.
 

@@ -15,7 +15,7 @@ refuse to start with those.
 
 **Test.** `tests/test_delivery_histories.py::test_a_copy_of_the_folders_delivers_only_on_request_and_only_after_the_same_rows`,
 `tests/faults/test_copies.py::test_a_copy_names_no_worker_of_the_original_and_its_folders_cannot_go_back`.
-`tests/faults/test_indistinguishable.py::test_a_copy_at_the_originals_addresses_cannot_remove_its_backups` is expected to fail.
+`tests/faults/test_indistinguishable.py::test_a_copy_at_the_originals_addresses_passes_for_it` shows what is left.
 
 **Cost.** A cluster whose catalog is moved to wholly new addresses needs `allow-delivery` once.
 

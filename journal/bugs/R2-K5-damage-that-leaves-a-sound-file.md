@@ -1,6 +1,6 @@
 # R2-K5: Damage that leaves a Parquet file readable gives wrong values
 
-**State:** open, if most machines have the damage before the submission. No fix is possible.
+**State:** no fix is possible, if most machines have the damage before the submission.
 
 **Found by** the round's opening check of the known issues.
 
@@ -11,6 +11,6 @@
 **Fix.** Damage after the submission, or on a minority of the machines, is found by digests and votes, and [those cover tables too](R2-A8-a-bad-bit-in-a-tables-file-changed-the-answer.md).
 Checksums of pages are checked where a writer has stored them, and so is [what a footer says twice](N-inputs-a-damaged-footer-is-believed.md).
 
-**Test.** `tests/lake/test_trust.py::test_a_bit_that_has_flipped_on_every_machine_before_the_submission` is expected to fail.
+**Test.** `tests/lake/test_trust.py::test_a_bit_that_has_flipped_on_every_machine_before_the_submission_is_data`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # K8: Delivery changed values in silence
 
-**State:** fixed, but nanoseconds and U+0000 still arrive changed.
+**State:** fixed; nanoseconds are rounded as PostgreSQL rounds them, which is no fault.
 
 **Found by.** The project's own documents admitted it. The first independent check of the connectors found the last three.
 
@@ -10,16 +10,13 @@
 **Cause.** The check of exactness compared values inside PostgreSQL, after both sides had lost the same digits, and looked only at the target's own
 columns. The encoder replaced U+0000 on purpose.
 
-**Fix.** Nanoseconds and U+0000 are [counted in the status](R2-N-delivery-a-nanosecond-stopped-batons-own-table.md); to wait at them stopped plain use.
+**Fix.** U+0000 is [an error of its iteration](../lost-marks-and-misleading-outcomes.md). Nanoseconds are [counted in the status](R2-N-delivery-a-nanosecond-stopped-batons-own-table.md); to wait at them stopped plain use.
 In the other cases delivery waits, and names the column. Columns that a view may write to are checked too.
 
 **Test.** `tests/test_delivery_histories.py::test_values_that_postgresql_has_no_type_for_are_counted_and_hold_up_no_row`,
 `tests/test_delivery_histories.py::test_no_value_is_delivered_that_a_float_json_or_a_table_behind_a_view_would_change`.
-`test_such_a_value_never_arrives_changed` is expected to fail.
+`test_a_nanosecond_is_rounded_as_postgresql_rounds_it`, and `tests/test_delivery_waits.py::test_a_text_with_u_0000_fails_its_iteration_and_a_fork_goes_on`.
 
-**Cost.** PostgreSQL holds neither nanoseconds nor U+0000, so those still arrive changed, though not in silence.
-
-**Why those two have no fix.** PostgreSQL's times count microseconds, and its texts cannot have a zero byte. That leaves waiting, which was tried and stopped plain use, or another type.
-A text for every time in nanoseconds, and a `bytea` for every text, would break the queries on all such tables. Whoever needs the exact values casts the sink's column to `VARCHAR` or `BYTEA`.
+**Cost.** One U+0000 stops a live run, until a fork removes it. Whoever needs nanoseconds casts the column to `VARCHAR`.
 
 **Left.** What a trigger's own code does to a value, or a table that it writes to and no view reads, cannot be seen from outside.

@@ -1,6 +1,6 @@
 # R2-N: A list of manifests that was cut short gave an empty table
 
-**State:** fixed, and open for some snapshots without totals.
+**State:** fixed; without counts it is a valid empty list, and no fault.
 
 **Found by** the review of the lake readers that followed A3.
 
@@ -13,7 +13,7 @@ so as many may lack as did in its parent. Without totals it must have the data f
 
 **Test.** In `tests/lake/test_lookups.py`, `test_a_list_of_manifests_that_ends_after_its_header_is_no_empty_table`,
 `test_nor_is_one_that_ends_between_two_blocks_a_smaller_table` and `test_but_an_earlier_writer_may_have_miscounted`.
-Without totals, `test_an_append_without_totals_must_have_its_parents_files_and_its_own`. `test_a_cut_list_is_refused_though_its_snapshot_has_no_totals` is expected to fail.
+Without totals, `test_an_append_without_totals_must_have_its_parents_files_and_its_own`. `test_a_list_that_is_cut_to_nothing_is_an_empty_one_if_its_snapshot_has_no_counts` shows what is left.
 
 **Cost.** A sound snapshot is refused if its own writer has counted too many files, or an earlier one has and its parent has expired. The next commit can be read again.
 

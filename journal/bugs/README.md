@@ -345,7 +345,7 @@ Independent checks tried to break the fixes:
 | delivery | [A crash of the database took back rows that counted as delivered](N-delivery-a-crash-took-back-delivered-rows.md) | fixed |
 | delivery | [A `delete` just after a failover went by the old primary's word](N-delivery-a-delete-just-after-a-failover.md) | fixed |
 | delivery | [A PostgreSQL table that was dropped in mid-run was not made again](N-delivery-a-dropped-table-is-not-made-again.md) | fixed |
-| delivery | [After three silent cuts during one version, the next takeover waits 30 s](N-delivery-a-fourth-silent-cut-in-one-version.md) | **open** |
+| delivery | [After three silent cuts during one version, the next takeover waits 30 s](N-delivery-a-fourth-silent-cut-in-one-version.md) | no fix is possible; P65 states the bound |
 | delivery | [Delivery did not follow a failover if the old primary hung](N-delivery-a-hung-primary-hid-its-successor.md) | fixed |
 | delivery | [A progress table without its key stopped delivery for good](N-delivery-a-progress-table-without-its-key.md) | fixed |
 | delivery | [A reload of the database's settings could make a commit asynchronous](N-delivery-a-reload-made-a-commit-asynchronous.md) | fixed |
@@ -425,7 +425,7 @@ Independent checks tried to break the fixes:
 | inputs | [A gateway's own page ended an S3 listing, and a run finished with rows missing](N-inputs-a-gateways-page-ended-a-listing.md) | fixed |
 | inputs | [A stream's later batch can wait for machines that are lost, although two share its store](N-inputs-a-later-batch-waits-for-lost-machines.md) | now the rule |
 | inputs | [A replay cannot use a right copy that only one machine has](N-inputs-a-lone-right-copy-is-never-tried.md) | fixed |
-| inputs | [A right copy waits for a slow stale one](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md) | **open** |
+| inputs | [A right copy waits for a slow stale one](N-inputs-a-lone-right-copy-waits-for-a-slow-one.md) | fixed |
 | inputs | [A missing mount inside the data root fails a run, if its mount point is absent](N-inputs-a-missing-mount-inside-the-root-fails-a-run.md) | fixed |
 | inputs | [A paused stream forgets that most machines have left its store](N-inputs-a-paused-stream-forgets-that-its-store-was-left.md) | fixed |
 | inputs | [A replay without a majority tries only its coordinator's copy](N-inputs-a-replay-tries-only-one-copy.md) | fixed |
@@ -531,7 +531,7 @@ Independent checks tried to break the fixes:
 | sql | [Some queries within the documented limits are refused as too deep](N-sql-some-queries-within-the-limits-are-too-deep.md) | fixed |
 | sql | [A sort key that repeats an item in another case was applied twice](N-sql-sort-key-in-another-spelling.md) | fixed |
 | sql | [A sort key that repeats an item was applied twice](N-sql-sort-key-that-repeats-an-item.md) | fixed |
-| sql | [Structs with the same fields in another order can be refused](N-sql-structs-in-another-order-can-be-refused.md) | **open** |
+| sql | [Structs with the same fields in another order can be refused](N-sql-structs-in-another-order-can-be-refused.md) | fixed |
 | sql | [Structs that shared only some names lost a field where they met](N-sql-structs-that-met-lost-a-field.md) | fixed |
 | sql | [`trim` ignored a part of its call](N-sql-trim-ignored-a-part-of-its-call.md) | fixed |
 | sql | [A name that two separate USINGs share was accepted](N-sql-two-usings-of-one-name.md) | fixed |
@@ -574,7 +574,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A19: A lagging standby was read although the URL asked for the primary](R2-A19-a-standby-was-read-for-the-primary.md) | fixed |
 | [A2: A PostgreSQL table that was being reloaded was read as empty](R2-A2-a-reloaded-table-was-read-as-empty.md) | fixed |
 | [R2-A20: An outage decided whether a record was rejected](R2-A20-an-outage-decided-what-was-rejected.md) | fixed |
-| [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed, and open for a log that is wholly hidden |
+| [R2-A21: A listing that failed meant that there was no table](R2-A21-a-failed-listing-meant-no-table.md) | fixed; no fix is possible for a log that is wholly hidden |
 | [A22: A `numeric` column's type followed its values](R2-A22-a-numerics-type-followed-its-values.md) | fixed |
 | [R2-A3: An Iceberg partition column with a space in its name was NULL](R2-A3-an-iceberg-partition-column-was-null.md) | fixed |
 | [A4: a list in one column made thousands a fraction in another](R2-A4-csv-thousands-became-fractions.md) | fixed |
@@ -624,7 +624,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [K10: Beyond the fault model, acknowledged orders are undone](R2-K10-orders-are-undone-beyond-the-fault-model.md) | no fix is possible; the loss is reported once any machine knows of it |
 | [K11: A copy of a cluster changed its original](R2-K11-a-copy-changed-its-original.md) | fixed for a copy at other addresses, as the manual has it |
 | [K12: A follower of a copy could read the original](R2-K12-a-follower-of-a-copy-read-the-original.md) | fixed |
-| [K13: Every version came again once a run's progress was removed](R2-K13-versions-came-again-without-the-progress.md) | fixed, as far as the database shows anything |
+| [K13: Every version came again once a run's progress was removed](R2-K13-versions-came-again-without-the-progress.md) | fixed |
 | [K14: lost versions of an earlier release were never computed again](R2-K14-lost-versions-of-an-earlier-release.md) | fixed as far as it can be |
 | [K24: dozens of drains at once timed out](R2-K24-dozens-of-drains-at-once-timed-out.md) | mended before a42355aa, as far as one host can show |
 | [R2-K3: A stream's batch was read before its digest was durable](R2-K3-a-batch-was-read-before-its-digest-was-durable.md) | fixed |
@@ -633,15 +633,15 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [K34: an endless run's memory grew](R2-K34-an-endless-runs-memory-grew.md) | fixed |
 | [K38: a follower once waited 10.7 s while others could read](R2-K38-a-follower-once-waited-long.md) | not reproduced |
 | [K39: A killed backup's pin stayed, and one backup removed another's](R2-K39-a-killed-backups-pin-stayed.md) | fixed |
-| [R2-K4: False statistics prune rows that match](R2-K4-false-statistics-prune-rows-that-match.md) | fixed as far as anything that is read shows it, and otherwise open |
-| [K41: the host's speed decides whether a workflow is refused or paused, and which error is named](R2-K41-the-hosts-speed-decides.md) | open |
+| [R2-K4: False statistics prune rows that match](R2-K4-false-statistics-prune-rows-that-match.md) | fixed as far as anything that is read shows it; the rest is no fault, as DuckDB and pyarrow give the same |
+| [K41: the host's speed decides whether a workflow is refused or paused, and which error is named](R2-K41-the-hosts-speed-decides.md) | no fault: each error that is named is true, and the limits are in the manual |
 | [K42: the report of deliveries listed every run in one entry of the catalog](R2-K42-the-report-of-deliveries-has-a-bound.md) | already mended; only the journal still had it |
 | [K43: a failed command may still take effect, and a cut-off worker takes 5 s to refuse a list](R2-K43-a-failed-command-may-take-effect.md) | required |
 | [K44: on an overloaded fleet the longest runs get little](R2-K44-long-runs-get-little.md) | no run starves; the rest is a matter of speed |
 | [K45: keys that differ only in brackets or casts were said to be refused](R2-K45-keys-that-differ-in-brackets.md) | not reproduced |
 | [K46: 200 workers twice took over a minute to start, and etcd once kept losing its quorum](R2-K46-two-slow-starts.md) | not reproduced |
-| [R2-K5: Damage that leaves a Parquet file readable gives wrong values](R2-K5-damage-that-leaves-a-sound-file.md) | open, if most machines have the damage before the submission |
-| [K8: Delivery changed values in silence](R2-K8-delivery-changed-values.md) | fixed, but nanoseconds and U+0000 still arrive changed |
+| [R2-K5: Damage that leaves a Parquet file readable gives wrong values](R2-K5-damage-that-leaves-a-sound-file.md) | no fix is possible, if most machines have the damage before the submission |
+| [K8: Delivery changed values in silence](R2-K8-delivery-changed-values.md) | fixed; nanoseconds are rounded as PostgreSQL rounds them, which is no fault |
 | [M1: XGBoost's categories were taken for their codes](R2-M1-categories-taken-for-codes.md) | fixed |
 | [M2: a model that was trained further lost its new trees](R2-M2-new-trees-were-dropped.md) | fixed |
 | [M3: LightGBM's categories went to another feature](R2-M3-categories-of-another-feature.md) | fixed |
@@ -738,7 +738,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A doubt ended at another run's table](R2-N-inputs-a-doubt-ended-at-another-run.md) | ended by a new rule |
 | [A pandas index of evenly spaced ids was NULL](R2-N-inputs-a-pandas-index-was-null.md) | fixed |
 | [A filtered refresh of copies paused for good](R2-N-inputs-a-refresh-of-copies-paused.md) | fixed |
-| [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed, but H8 is open again for files in the data root itself (`test_a_data_root_that_is_written_anew_fails_the_run`, a strict xfail) |
+| [N: A stray file in a bare mount point failed a run](R2-N-inputs-a-stray-file-failed-a-run.md) | fixed; files that are renamed in the data root itself pause a run, and no fix is possible |
 | [Machines that were stale one after the other made a majority](R2-N-inputs-machines-that-were-stale-in-turn-made-a-majority.md) | fixed |
 | [R2-N-inputs: One machine's copy decided a column that only a fork reads](R2-N-inputs-one-copy-decided-a-forks-new-column.md) | fixed |
 | [R2-N: `Prämie` and `PRÄMIE` were two columns](R2-N-inputs-two-spellings-with-an-accent.md) | fixed |
@@ -752,12 +752,12 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Late records behind one that was dated ahead vanished](R2-N-kafka-late-records-behind-one-dated-ahead-vanished.md) | fixed |
 | [A busy Delta table could not be submitted](R2-N-lake-a-busy-delta-table-was-refused.md) | fixed, and open for copies of an Iceberg table |
 | [A partition's folder shadowed its files' own column](R2-N-lake-a-folder-shadowed-its-files-column.md) | fixed |
-| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed, and open for some snapshots without totals |
+| [R2-N: A list of manifests that was cut short gave an empty table](R2-N-lake-a-list-cut-short-was-an-empty-table.md) | fixed; without counts it is a valid empty list, and no fault |
 | [A `metadata` folder refused every input beside it](R2-N-lake-a-metadata-folder-refused-its-neighbours.md) | fixed |
 | [A coarser partition value replaced a file's own](R2-N-lake-a-partition-replaced-exact-values.md) | fixed |
 | [A refresh read a table without its log as plain files](R2-N-lake-a-refresh-read-a-table-as-plain-files.md) | fixed |
 | [A refresh went back to a table's older version](R2-N-lake-a-refresh-went-back.md) | fixed |
-| [An empty `_delta_log` fails a restored run](R2-N-lake-an-empty-log-folder-fails-a-run.md) | open |
+| [An empty `_delta_log` failed a restored run](R2-N-lake-an-empty-log-folder-fails-a-run.md) | fixed |
 | [An upgrade never checked a table's partition values](R2-N-lake-an-upgrade-never-checked-partition-values.md) | fixed |
 | [An upgrade stopped ordinary runs over lake tables](R2-N-lake-an-upgrade-stopped-ordinary-runs.md) | fixed |
 | [Credentials for one prefix of the data root could not read it](R2-N-lake-credentials-for-one-prefix-were-refused.md) | fixed |

@@ -104,7 +104,7 @@ class Cluster:
         phase: str | None = None,
         active: bool = False,
     ) -> list[Status]:
-        """The runs, the oldest first. `limit` keeps the newest so many, and `active` those that have not ended."""
+        """The runs, the oldest first. `limit` keeps the newest so many, and `active` those yet to end or deliver."""
         given = {"limit": limit, "owner": owner, "name": name, "phase": phase}
         options = [f"--{key}={value}" for key, value in given.items() if value is not None] + ["--active"] * active
         return [Status.parse(answer) for answer in self._caller.answers("status", *options)]

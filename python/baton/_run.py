@@ -76,6 +76,9 @@ class Run:
                 line = ": ".join([status.phase, *reasons]).partition("\n")[0]
                 # An error may quote data, which must not be able to control a terminal.
                 bar.set_postfix_str("".join(it if it.isprintable() else ascii(it)[1:-1] for it in line))
+        if status.converged is False:
+            limit = f"its limit of {status.saved_version} iterations"
+            warnings.warn(f"`until` was never true, and run {self.id} has ended at {limit}", stacklevel=2)
         for it in status.deliveries:
             if it.rows_not_taken:
                 warnings.warn(f"a trigger kept {it.rows_not_taken} rows out of the table {it.table}", stacklevel=2)
@@ -175,6 +178,10 @@ class Run:
     def cancel(self) -> Status:
         """Ends the run at its saved version. What it released stays."""
         return self._parse(self._order("cancel"))
+
+    def redeliver(self) -> Status:
+        """Delivers from the first version again, to a database that has lost the run's rows and its progress."""
+        return self._parse(self._order("redeliver"))
 
     def delete(self, *, force: bool = False) -> None:
         """Removes the run and all that it released. Only by `force` do versions go that PostgreSQL still lacks."""

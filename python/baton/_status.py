@@ -51,6 +51,10 @@ class Status:
     """The oldest that can be read: 1, unless it is a fork, or `retain` has let older ones go."""
     reason_code: str | None = None
     """A stable name for the kind of reason. `baton reasons` lists them."""
+    ended_by: Literal["until", "iterations"] | None = None
+    """Why it finished. That is not known of a run that release 0.1 has finished."""
+    converged: bool | None = None
+    """Whether its `until` came true, if it has one and `ended_by` is known."""
 
     @classmethod
     def parse(cls, answer: dict[str, Any]) -> Self:

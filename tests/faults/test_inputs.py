@@ -183,8 +183,8 @@ def test_a_run_waits_too_if_the_mount_point_has_a_stray_file(tmp_path):
 
 
 @pytest.mark.parametrize("removed", ["ids.parquet", "days/1/0.csv"])
-def test_the_removal_of_an_inputs_only_file_is_an_error_if_its_folder_is_surely_there(removed, tmp_path):
-    """The stream shows that for the data root, and `_SUCCESS` for the batch. Iteration 1 never ends in time."""
+def test_the_removal_of_an_inputs_only_file_pauses_the_run_though_its_folder_is_there(removed, tmp_path):
+    """Iteration 1 never ends in time."""
     workflow, data = tmp_path / "workflow.yaml", tmp_path / "data"
     workflow.write_text(
         'inputs: {today: {path: "days/{iteration}/", columns: {width: BIGINT}}, ids: ids.parquet}\n'
@@ -201,10 +201,7 @@ def test_the_removal_of_an_inputs_only_file_is_an_error_if_its_folder_is_surely_
         kill(fleet.workers)
         (data / removed).unlink()
         start(fleet.workers)
-        if removed == "ids.parquet":
-            wait_for_change(fleet, run, removed)
-        else:
-            assert f"`{removed}` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
+        assert removed in fleet.wait_for_pause(run, "no worker sees")["reason"]
 
 
 def test_a_mount_that_comes_and_goes_under_load(load, claims, tmp_path):
@@ -246,13 +243,17 @@ def test_an_input_that_changes_before_the_recovery_pauses_a_stream_until_it_is_b
             worker.variables = on_host(cache, "first" if how == "kept_time" else "second")
             worker.start()
         run.feed(run.last)
-        assert wait_for_change(fleet, run.id, "amounts/1.csv")["saved_version"] == 3
+        if how == "removed":
+            paused = fleet.wait_for_pause(run.id, "no worker sees")
+        else:
+            paused = wait_for_change(fleet, run.id, "amounts/1.csv")
+        assert paused["saved_version"] == 3 and "amounts/1.csv" in paused["reason"]
         (run.data / "amounts/1.csv").write_text(AMOUNTS)
         run.finish()
 
 
 @pytest.mark.parametrize("how", ["kept_time", "removed"])
-def test_an_input_that_changes_before_the_recovery_fails_a_run_without_a_stream(how, tmp_path):
+def test_an_input_that_changes_before_the_recovery_stops_a_run_without_a_stream(how, tmp_path):
     workflow, data = CASE.write(tmp_path / "run")
     workflow.write_text(
         "inputs: {amounts: amounts/}\nloop: {iterations: 100000000}\nsinks: {total: {from: total}}\n"
@@ -263,6 +264,9 @@ def test_an_input_that_changes_before_the_recovery_fails_a_run_without_a_stream(
         kill(fleet.workers)
         (rewrite if how == "kept_time" else os.unlink)(data / "amounts/1.csv")
         start(fleet.workers[1:])
+        if how == "removed":
+            assert "amounts/1.csv" in fleet.wait_for_pause(run, "no worker sees")["reason"]
+            (data / "amounts/1.csv").write_text(AMOUNTS.replace("1", "2"))
         assert "`amounts/1.csv` has changed" in fleet.wait_for_phase(run, "failed")["reason"]
 
 

@@ -316,7 +316,7 @@ def test_an_unrelated_file_in_a_bare_mount_point_fails_no_run(path, tmp_path):
 @pytest.mark.parametrize(
     "name", ["{day}-{number}.parquet", "day={day}/{number}.parquet", "part={number}/{day}.parquet"]
 )
-def test_a_folder_that_is_written_anew_under_other_names_fails_the_run(name, tmp_path):
+def test_a_folder_that_is_written_anew_under_other_names_pauses_the_run_until_its_files_are_back(name, tmp_path):
     def write(day):
         shutil.rmtree(table := tmp_path / "data/claims", ignore_errors=True)
         for number in range(4):
@@ -328,26 +328,24 @@ def test_a_folder_that_is_written_anew_under_other_names_fails_the_run(name, tmp
         run = submit(fleet, SUMS % 100_000_000, tmp_path / "data")
         fleet.wait_for_version(run, 1)
         write("tuesday")
-        assert_fails_for_a_removal(fleet, run)
+        restart_cold(fleet)
+        paused = fleet.wait_for_pause(run, "no worker sees")
+        assert "monday" in paused["reason"]
+        write("monday")
+        fleet.wait_for_version(run, paused["saved_version"] + 1)
 
 
-def assert_fails_for_a_removal(fleet, run):
-    restart_cold(fleet)
-    status = fleet.wait_for_status(
-        run, "a verdict", lambda it: it["phase"] == "failed" or "no worker sees" in (it["reason"] or "")
-    )
-    assert status["phase"] == "failed" and "is no longer in" in status["reason"], status
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-inputs-a-stray-file-failed-a-run.md")
-def test_a_data_root_that_is_written_anew_fails_the_run(tmp_path):
+def test_a_data_root_that_is_written_anew_pauses_the_run_until_its_files_are_back(tmp_path):
     (file := tmp_path / "data/monday.parquet").parent.mkdir()
     file.write_bytes(parquet([1]))
     with Fleet(tmp_path, 3, members=1, threads=1) as fleet:
         run = submit(fleet, SUMS.replace("claims/", "'*.parquet'") % 100_000_000, file.parent)
         fleet.wait_for_version(run, 1)
-        file.rename(file.with_stem("tuesday"))
-        assert_fails_for_a_removal(fleet, run)
+        renamed = file.rename(file.with_stem("tuesday"))
+        restart_cold(fleet)
+        paused = fleet.wait_for_pause(run, "no worker sees")
+        renamed.rename(file)
+        fleet.wait_for_version(run, paused["saved_version"] + 1)
 
 
 def test_a_coordinator_that_is_held_up_again_and_again_gives_up_a_frozen_worker(tmp_path):

@@ -226,8 +226,8 @@ def test_a_table_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(change,
         if change == "rewritten":
             assert lake.totals(run) == [sum(range(100))] * 2
         else:
-            status = fleet.wait_for_pause(run, "has changed")
-            assert re.search("`t/office=.* has changed .* no longer in", status["reason"])
+            status = fleet.wait_for_pause(run, "no longer in the bucket" if lake.s3 else "no worker sees")
+            assert "t/office=" in status["reason"]
             assert status["saved_version"] == 1
 
 

@@ -125,9 +125,8 @@ def test_a_partition_that_changes_in_mid_run_gives_the_pinned_rows_or_a_stop(cha
         if change == "added":
             assert lake.totals(run) == [2025 + 2 * 2026] * 2
         else:
-            # A stream's batches cannot be had again, so its run waits where another would fail.
-            status = fleet.wait_for_pause(run, "has changed")
-            assert "`t/year=2026/" in status["reason"] and "has changed" in status["reason"]
+            status = fleet.wait_for_pause(run, "no worker sees")
+            assert "t/year=2026/" in status["reason"]
             assert status["saved_version"] == 1
             shutil.copytree(tmp_path / "removed", table / "year=2026", dirs_exist_ok=True)
             assert lake.totals(run) == [2025 + 2 * 2026] * 2

@@ -10,6 +10,7 @@ mod crash;
 mod exposure;
 mod interrupt;
 mod launch;
+mod local_path;
 mod logging;
 mod node;
 mod originals;
@@ -25,7 +26,7 @@ use std::{thread::sleep, time::Duration};
 use anyhow::Result;
 use baton_host::STACK_BYTES;
 use baton_protocol::view::Control;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use commands::{
     backup, check, control, delete, demo, describe, digest, explain, generate, provenance, results, run, state, status,
     submit, table, trust, up, why,
@@ -90,6 +91,8 @@ enum Command {
     Resume(control::OrderArgs),
     /// End a run at a saved version; what it released stays
     Cancel(control::OrderArgs),
+    /// Deliver a run from its first version again, to a database that has lost its rows and its progress
+    Redeliver(control::OrderArgs),
     /// Remove a run, or all old ones, and all that they released
     Delete(delete::Args),
     /// Start a cluster on this host, or restart those of its nodes that are down
@@ -145,7 +148,8 @@ fn main() {
     // A sandbox needs the settings too. A bad one is reported later, so that `--help` works in spite of it.
     let loaded = config::load();
     baton_sandbox::init(SANDBOX_TASKS);
-    let Cli { command, json } = Cli::parse();
+    let arguments = local_path::refusing_urls(Cli::command()).get_matches();
+    let Cli { command, json } = Cli::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit());
     let checked = match command {
         Command::Config => Ok(()),
         _ => loaded.and_then(|()| config::refuse_unknown_variables(&Cli::command())),
@@ -179,6 +183,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
         Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
         Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),
+        Command::Redeliver(args) => block_on(control::control(args, Control::Redeliver, format)),
         Command::Delete(args) => block_on(delete::delete(args, format)),
         Command::Up(args) => block_on(up::up(args, format)),
         Command::Down(args) => up::down(args, format),

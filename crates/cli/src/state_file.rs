@@ -29,7 +29,7 @@ pub struct StateFile {
 impl StateFile {
     pub fn parse(text: &str) -> Result<Self, &'static str> {
         let (table, path) = text.split_once('=').ok_or("write TABLE=FILE, as in rules=rules.csv")?;
-        Ok(Self { table: table.into(), path: path.into() })
+        Ok(Self { table: table.into(), path: crate::local_path::unless_url(path.into())? })
     }
 
     pub fn read(&self) -> Result<GivenRows> {

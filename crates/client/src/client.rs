@@ -173,6 +173,7 @@ impl Client {
             Control::Pause => "pause",
             Control::Resume => "resume",
             Control::Cancel => "cancel",
+            Control::Redeliver => "redeliver",
         };
         let run = self.meant(id, uid).await?;
         self.order(&run, || Request::new(Method::POST, &["v1", "runs", id, verb])).await

@@ -13,7 +13,7 @@ use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
     checkpoint::Head,
     failure::Failure,
-    ledger::Ledger,
+    ledger::{Finish, Ledger},
     record::{RunRecord, Saved},
     view::Phase,
 };
@@ -171,7 +171,6 @@ impl LoopEnd {
             };
             let (version, (reporter, Doubt { input, error, probe })) = self.doubts.wait(first).await;
             let scope = executor.start.definition.outage_scope();
-            let probe = unreadable::among_known_files(probe, submission, version);
             let verdict = inquire(executor.data_root(), &executor.start.worker_group, &probe, scope).await;
             unreadable::note_lack(lease, matches!(verdict, Verdict::OutOfSight)).await;
             let is_fixed = executor.plan.graph.inputs.iter().any(|it| it.name == input && !it.is_stream);
@@ -281,6 +280,28 @@ impl LoopEnd {
         }
     }
 
+    /// Why this version is the last, if it is.
+    async fn finish_in(
+        &self,
+        executor: &Arc<Executor>,
+        version: Version,
+        state: &[Bytes],
+    ) -> Result<Option<Finish>, Fault> {
+        let graph = &executor.plan.graph;
+        let is_at_limit = version == graph.iterations;
+        if graph.until.is_none() {
+            return Ok(is_at_limit.then_some(Finish::Counted));
+        }
+        let is_true = version > graph.in_flight
+            && match evaluate_until(executor, version, state).await {
+                // The run ends here whatever `until` says, so its error reaches no result.
+                Err(Fault::Invalid(_)) if is_at_limit => false,
+                Err(Fault::Evaluation(_)) if is_at_limit && self.tracks_errors => false,
+                outcome => outcome?,
+            };
+        Ok(if is_true { Some(Finish::Converged) } else { is_at_limit.then_some(Finish::Unconverged) })
+    }
+
     async fn open(
         &self,
         executor: &Arc<Executor>,
@@ -290,8 +311,7 @@ impl LoopEnd {
         state: &[Bytes],
     ) -> Result<(), Fault> {
         let graph = &executor.plan.graph;
-        let may_settle = graph.until.is_some() && version > graph.in_flight;
-        let last = version == graph.iterations || (may_settle && evaluate_until(executor, version, state).await?);
+        let finish = self.finish_in(executor, version, state).await?;
         let (known, reason) = (&self.batches, &self.awaited);
         // A scratch run needs no batches that it does not read, and they may be long gone.
         let scans = |stage: &Stage| stage.scope == Scope::EachVersion && matches!(stage.source, Source::Inputs { .. });
@@ -315,16 +335,17 @@ impl LoopEnd {
         known.note_read(graph, version, &batches, cuts);
         lease.real_places.lock().add(batches.iter().flatten().filter_map(File::real_place));
         // A scratch run ends here, but for its workers the iteration is what it was in its parent.
-        let ends_run = last || lease.stops_after == Some(version);
+        let (last, finish) =
+            (finish.is_some(), finish.or((lease.stops_after == Some(version)).then_some(Finish::Counted)));
         self.ledger.update(|ledger| {
-            ledger.open(version, ends_run);
+            ledger.open(version, finish);
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
         });
         let open = Open { version, last, state: state.to_vec(), work: Work::default() };
         let sole_reader =
             old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);
         executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;
-        if needs_batches && !ends_run {
+        if needs_batches && finish.is_none() {
             pin_ahead(executor, lease, submission, &self.batches, version);
         }
         Ok(())

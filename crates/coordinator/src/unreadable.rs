@@ -7,9 +7,8 @@
 use std::{convert::Infallible, ops::ControlFlow, time::Duration};
 
 use baton_cluster::Fleet;
-use baton_connectors::{InputError, Probe};
-use baton_protocol::{Version, copies::Member, pause::Condition, record::RunRecord};
-use baton_submission::Submission;
+use baton_connectors::InputError;
+use baton_protocol::{copies::Member, pause::Condition, record::RunRecord};
 use tokio::time::sleep;
 
 use crate::{failures, lease::Lease, old_batches};
@@ -21,15 +20,6 @@ const OTHERS_HEAD_START: Duration = Duration::from_secs(2);
 
 /// An epoch that has lasted this long has found the input that no worker saw before. It would have ended otherwise.
 pub(crate) const INPUT_FOUND_AFTER: Duration = Duration::from_secs(15);
-
-/// Tells a probe what else the run has seen: the files of its submission, and the `_SUCCESS` of the batches that are read.
-pub(crate) fn among_known_files(probe: Probe, submission: &Submission, version: Version) -> Probe {
-    let streams = submission.inputs.iter().map(|input| &input.scope.path).filter(|path| path.contains("{iteration}"));
-    let marks = Vec::from_iter(streams.map(|path| path.replace("{iteration}", &version.to_string()) + "/_SUCCESS"));
-    let files =
-        submission.inputs.iter().flat_map(|input| input.files.iter().chain(&input.pruned)).map(|file| &file.path);
-    probe.among(marks.iter().chain(files).map(String::as_str))
-}
 
 /// Notes whether the read that is about to end the epoch was of something that no worker can see. While that is so, the
 /// run is paused. It is still tried again and again, as that is how it learns that a mount is back.

@@ -14,6 +14,7 @@
 //! The lease only keeps the number of sessions small. That nothing arrives twice rests on the run's progress alone,
 //! which the database keeps, and which moves from the version that was read to the next in the rows' own transaction.
 //! So two sink writers at once are harmless, and a database that comes back from a backup says by itself where to go on.
+//! One that has lost the progress altogether cannot, and delivery waits for a person (`missing_progress`).
 //!
 //! # How to add a sink
 //!
@@ -31,6 +32,7 @@
 mod connection;
 mod hindrances;
 mod lease;
+mod missing_progress;
 mod pool;
 mod postgres;
 mod restored;

@@ -53,17 +53,17 @@ pub trait Session: Send + Sync {
     /// Has packets of the largest size go to the database and back. With a wrong MTU, only small statements work.
     async fn echo(&self) -> Result<()>;
 
-    /// What is committed of each of these runs, by its uid. One that was never prepared is left out.
+    /// What is committed of each of these runs, by its uid. One of which it has nothing is left out.
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>>;
 
     /// What the run's tables show of earlier deliveries.
     async fn traces(&self, run: &Run) -> Result<Traces>;
 
-    /// Sets the run's progress, unless it has one.
+    /// Sets the run's progress durably, unless it has one.
     async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()>;
 
-    /// Makes the tables, and sets the run's progress to 0, unless those are there.
-    async fn prepare(&self, run: &Run, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
+    /// Makes these tables and the one for the progress, unless they are there.
+    async fn prepare(&self, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
 
     /// Begins a transaction that moves the run's progress, and gives false if that is not at `from`. This is the fence:
     /// of all the sessions that begin at the same progress, at most one may ever commit.
@@ -146,6 +146,12 @@ pub enum RetryableFailure {
     Locked,
     #[error("another worker is delivering the same versions")]
     Fenced,
+    /// With the values of the run's row in the progress table, but for the version.
+    #[error(
+        "baton_progress has lost this run's row. If the tables have lost the run's rows too, `baton redeliver RUN` sends all again. \
+         Otherwise put the row back, with the last version N that must not come again: ({0}, N)"
+    )]
+    LostProgress(String),
     #[error("{0}")]
     Unread(String, Wanted),
     #[error("{0}")]

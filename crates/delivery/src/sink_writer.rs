@@ -180,8 +180,13 @@ impl SinkWriter {
         let mut delivered = Progress::versions(&progress);
         // A cluster that is restored from this one could not compare a third's receipt for rows that are gone.
         let needs_takeover = |run: &RunStatus| foreign.contains(&run.uid) && has_let_go(run);
-        let is_behind =
-            |run: &&RunStatus| delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version || needs_takeover(run);
+        // Release 0.1 did not note its marks.
+        let is_unnoted = |run: &RunStatus| {
+            delivered.contains_key(&run.uid) && !self.worker.seems_marked(&run.id, &self.connection.name)
+        };
+        let is_behind = |run: &&RunStatus| {
+            delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version || needs_takeover(run) || is_unnoted(run)
+        };
         let behind = Vec::from_iter(runs.iter().filter(is_behind));
         if delivered.len() > MAX_REPORTED_RUNS {
             // A report that leaves runs out is exactly full. By that a status knows to ask the database about them.
@@ -245,12 +250,13 @@ impl SinkWriter {
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
         let found = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or_default();
+        if found.id.is_some() {
+            self.worker.note_mark(&run.id, &run.uid, &run.connection).await?;
+        }
         if let Some(theirs) = self.foreign_receipt(&found).await? {
             return self.take_over(&*session, run, theirs).await.map(|()| (session, Sent::Part));
-        } else if found.id.is_none()
-            && transaction::recover_progress(&*session, run, found.receipt.as_ref(), self.identity().await?).await?
-        {
-            return Ok((session, Sent::Part));
+        } else if found.id.is_none() {
+            return self.make_progress(&*session, run, found.receipt.as_ref()).await.map(|()| (session, Sent::Part));
         }
         let delivered = found.progress.version;
         let wanted = Wanted::Page(delivered + 1);

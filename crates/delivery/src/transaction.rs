@@ -12,7 +12,7 @@ use baton_protocol::{
 
 use crate::{
     sandboxed::Encoded,
-    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session, Traces},
+    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session},
     sink_writer::SinkWriter,
 };
 
@@ -32,7 +32,7 @@ pub async fn write(
     let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
     let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
     // Each time, as a table may have been dropped.
-    session.prepare(run, &tables).await?;
+    session.prepare(&tables).await?;
     let mut skipped = 0;
     for (saved, expected) in page.versions.iter().zip(page.status.first_version().max(delivered + 1)..) {
         assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
@@ -69,29 +69,6 @@ pub async fn write(
         delivered = saved.version;
     }
     Ok(())
-}
-
-/// For a run that has no progress in the database. Gives whether it had one, which its `receipt` has now put back. It fails if rows
-/// might come twice.
-pub async fn recover_progress(
-    session: &dyn Session,
-    run: &Run,
-    receipt: Option<&Receipt>,
-    cluster: &str,
-) -> Result<bool> {
-    let put_back = async |receipt: &Receipt| session.put_back_progress(run, receipt.last).await.map(|()| true);
-    let version = match (session.traces(run).await?, receipt) {
-        (Traces::None | Traces::Hidden, Some(receipt)) if receipt.cluster == cluster => return put_back(receipt).await,
-        (Traces::Rows(newest), Some(receipt)) if newest <= receipt.last => return put_back(receipt).await,
-        // Another cluster's rows and progress are removed in order to have this one's instead.
-        (Traces::None, _) | (Traces::Hidden, None) => return Ok(false),
-        (Traces::Rows(version), _) | (Traces::Hidden, Some(&Receipt { last: version, .. })) => version,
-    };
-    let Run { id, uid, connection, .. } = run;
-    Err(RetryableFailure::Other(format!(
-        "baton_progress lacks this run's row, though at least {version} versions were delivered. Put it back, with the last \
-         version that must not come again: ('{uid}', '{connection}', '{id}', {version})"
-    )))
 }
 
 /// What the receipt for one version of the page would have.

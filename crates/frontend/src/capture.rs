@@ -11,9 +11,10 @@ use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
     access::{Clearance, Sources},
     delivery::{is_written_by_runs, variable},
-    view::{Read, Refusal},
+    record::RunRecord,
+    view::{Phase, Read, Refusal, RunStatus},
 };
-use baton_submission::Captor;
+use baton_submission::{Captor, InputPath};
 use baton_types::{ConnectedTable, Service, UnlikeText};
 
 use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
@@ -94,11 +95,12 @@ impl Captor for Capturing<'_> {
         }
     }
 
-    async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal> {
+    async fn capture(&mut self, input: &InputPath, sources: &mut Sources) -> Result<Snapshot, Refusal> {
+        let spec = &input.spec;
         let ((capture, unlike_text), version) = match &spec.service {
             Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
             Some(Service::Run { id, table }) => {
-                let (capture, version) = self.of_run(spec, id, table, sources).await?;
+                let (capture, version) = self.of_run(input, id, table, sources).await?;
                 ((capture, Vec::new()), Some(version))
             }
             Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
@@ -144,7 +146,7 @@ impl Capturing<'_> {
     /// Whoever may not read that run may not read the new one, so its `sources` take in those of the other.
     async fn of_run(
         &mut self,
-        spec: &InputSpec,
+        InputPath { spec, refresh, .. }: &InputPath,
         id: &str,
         table: &str,
         sources: &mut Sources,
@@ -165,6 +167,9 @@ impl Capturing<'_> {
             Some(wanted) => Refusal::Invalid(format!("run {id} has not saved a version {wanted}")),
             None => Refusal::Invalid(format!("run {id} has not saved any version")),
         })?;
+        if spec.version.is_none() {
+            check_newest_is_meant(&page.status, refresh.is_some())?;
+        }
         worker.audit_input(id, table, saved.version);
         let schema = schema_of(&columns.arrow).map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut capture = Capture::new(spec, &schema, self.bytes_left).map_err(invalid)?;
@@ -181,6 +186,23 @@ impl Capturing<'_> {
         }
         Ok((capture, TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }))
     }
+}
+
+/// Only the last version of a finished run is its result. An input that is refreshed asks to follow a run that goes on.
+fn check_newest_is_meant(
+    RunStatus { id, phase, saved_version, .. }: &RunStatus,
+    is_refreshed: bool,
+) -> Result<(), Refusal> {
+    let other_way = match phase {
+        Phase::Finished => return Ok(()),
+        Phase::Failed | Phase::Cancelled => "",
+        _ if is_refreshed => return Ok(()),
+        _ => ", or wait for its end",
+    };
+    Err(Refusal::Invalid(format!(
+        "run {id} has not finished, but is {} at version {saved_version}; name a saved one, as in `version: {saved_version}`{other_way}",
+        phase.name()
+    )))
 }
 
 fn invalid(error: InputError) -> Refusal {

@@ -63,7 +63,7 @@ pub(crate) async fn describe_one(parts: &Parts, run: &mut RunStatus) {
     confirm(parts, reports, runs, patience).await;
 }
 
-async fn describe_as_reported(parts: &Parts, runs: &mut [RunStatus]) -> Vec<(String, Report)> {
+pub(crate) async fn describe_as_reported(parts: &Parts, runs: &mut [RunStatus]) -> Vec<(String, Report)> {
     let deliveries = runs.iter().flat_map(|run| &run.deliveries);
     let mut reports = Vec::new();
     for connection in BTreeSet::from_iter(deliveries.map(|it| it.connection.clone())) {
@@ -282,6 +282,8 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         expected_end_ms: None,
         lag_ms: None,
         ended_at_ms: None,
+        ended_by: None,
+        converged: None,
         orders: 1,
         deliveries: vec![destination.unreported()],
         unconfirmed: false,

@@ -31,6 +31,7 @@ mod lost_columns;
 mod metrics;
 mod outline;
 mod pages;
+mod progress_marks;
 mod provenance;
 mod refresh;
 mod request;

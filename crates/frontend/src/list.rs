@@ -31,9 +31,7 @@ impl Worker {
         }
         let (after, limit) = (query.after.as_deref().map(parse_cursor).transpose()?, query.limit.unwrap_or(usize::MAX));
         let mut runs = match query.is_of_active_runs() {
-            true => {
-                self.shown(self.parts.registry.active_or_being_deleted().await.map_err(unavailable)?, query).await?
-            }
+            true => self.shown(self.active_records().await?, query).await?,
             false => self.while_it_fits(self.search(query, after.clone(), limit)).await??,
         };
         let place = |run: &RunStatus| (Reverse(run.submitted_at_ms), run.id.clone());
@@ -41,10 +39,26 @@ impl Worker {
             after.clone().is_none_or(|(submitted_at_ms, id)| place(run) > (Reverse(submitted_at_ms), id))
         });
         runs.sort_by_cached_key(place);
-        runs.truncate(limit);
+        if !query.active {
+            runs.truncate(limit);
+        }
         deliveries::describe(&self.parts, &mut runs).await;
+        runs.retain(|run| !query.active || run.is_active());
+        runs.truncate(limit);
         baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
         Ok(runs)
+    }
+
+    /// Those of the runs that go on, and of those whose sink writer has not reported every version as delivered.
+    async fn active_records(&self) -> Result<Vec<RunRecord>, Refusal> {
+        let registry = &self.parts.registry;
+        let mut records = registry.active_or_being_deleted().await.map_err(unavailable)?;
+        let mut others = self.runs_to_deliver().await?;
+        others.retain(|run| records.iter().all(|record| record.run.id != run.id));
+        deliveries::describe_as_reported(&self.parts, &mut others).await;
+        let behind = Vec::from_iter(others.into_iter().filter(RunStatus::is_active).map(|run| run.id));
+        records.extend(registry.get_many(&behind).await.map_err(unavailable)?);
+        Ok(records)
     }
 
     /// At least the first `limit` runs that are wanted. Only the records of those are read whose labels fit.

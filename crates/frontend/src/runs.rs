@@ -103,6 +103,9 @@ impl Worker {
 
     /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
     pub async fn control(&self, id: &str, control: Control, mut terms: Terms) -> Result<RunStatus, Refusal> {
+        if control == Control::Redeliver {
+            return self.redeliver(id, terms).await;
+        }
         let is_admin = terms.owner.is_none();
         let is_released = control == Control::Resume && self.release_delivery(id, &mut terms).await?;
         let change = |record: &mut RunRecord| {

@@ -2,7 +2,7 @@
 //!
 //! Columns are positions. A step that several queries read is one node with several readers.
 
-use std::{sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion_common::ScalarValue;
@@ -38,6 +38,8 @@ pub struct Graph {
     pub sinks: Vec<Sink>,
     /// One boolean column, over [`Relation::State`] only.
     pub until: Option<NodeId>,
+    /// The parameters that no query of the loop reads, but the `start` of these tables does.
+    pub start_params: BTreeMap<String, Vec<String>>,
     /// Reads the predicates of rule sets.
     pub predicates: Arc<dyn PredicateParser>,
 }
@@ -119,6 +121,8 @@ pub struct Sink {
     pub from: NodeId,
     /// The columns that order it, ahead of all the others.
     pub order_by: Vec<usize>,
+    /// Whether a text with U+0000 is an error, as the sink goes to a database that cannot hold one.
+    pub refuses_nul: bool,
 }
 
 /// One operator.

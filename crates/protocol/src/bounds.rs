@@ -169,6 +169,8 @@ mod tests {
             began_at_ms: Some(MOST),
             expected_end_ms: Some(MOST),
             ended_at_ms: Some(MOST),
+            finish: Some(crate::ledger::Finish::Unconverged),
+            marked_in: (0..MAX_DESTINATIONS).map(|number| format!("{number:024}")).collect(),
             restored_at: Some(MOST),
             deleted_at_ms: Some(MOST),
         };

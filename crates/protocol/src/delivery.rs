@@ -155,6 +155,16 @@ impl Delivery {
 }
 
 impl RunStatus {
+    /// How many saved versions the table of this delivery was last known to lack.
+    pub fn undelivered_versions(&self, delivery: &Delivery) -> u64 {
+        self.saved_version.saturating_sub(delivery.version.max(self.first_version() - 1))
+    }
+
+    /// Whether the run has yet to end, or to deliver.
+    pub fn is_active(&self) -> bool {
+        !self.phase.has_ended() || self.deliveries.iter().any(|delivery| self.undelivered_versions(delivery) > 0)
+    }
+
     /// Whether the run has ended, and its databases have all its rows.
     pub fn is_settled(&self) -> bool {
         self.phase.has_ended() && self.deliveries.iter().all(|delivery| delivery.backlog(self.saved_version).is_none())

@@ -4,7 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Version, checkpoint::Checkpoints, failure::Failure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Version, checkpoint::Checkpoints, failure::Failure, view::EndedBy};
 
 /// The loop waits once this many versions are open or unsaved, whatever `in_flight` is. No version needs a later one.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
@@ -26,9 +28,32 @@ pub fn most_unfinished(in_flight: u64) -> u64 {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ending {
     /// With its last version.
-    Finished,
+    Finished(Finish),
     /// With an error in the iteration after the saved ones.
     Failed(Failure),
+}
+
+/// Why a version is the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finish {
+    /// `until` is true.
+    Converged,
+    /// The iterations have run out before `until` was true.
+    Unconverged,
+    /// They have run out, and there is no `until`.
+    Counted,
+}
+
+impl Finish {
+    /// As a status says it.
+    pub fn ended_by(self) -> EndedBy {
+        if self == Self::Converged { EndedBy::Until } else { EndedBy::Iterations }
+    }
+
+    /// Whether `until` came true, if there is one.
+    pub fn converged(self) -> Option<bool> {
+        (self != Self::Counted).then_some(self == Self::Converged)
+    }
 }
 
 /// A version that every worker has finished.
@@ -72,7 +97,7 @@ pub struct Ledger<S, O> {
     opened: Version,
     cut: Version,
     saved: Version,
-    last: Option<Version>,
+    last: Option<(Version, Finish)>,
     failure: Option<(Version, Failure)>,
 }
 
@@ -132,10 +157,10 @@ impl<S: Clone, O> Ledger<S, O> {
     }
 
     /// The version that [`Ledger::openable`] gave is on its way.
-    pub fn open(&mut self, version: Version, last: bool) {
+    pub fn open(&mut self, version: Version, finish: Option<Finish>) {
         assert_eq!(version, self.opened + 1, "versions open in order");
         self.opened = version;
-        self.last = last.then_some(version);
+        self.last = finish.map(|finish| (version, finish));
         self.underway.insert(version, Underway { checkpoints: Checkpoints::default(), output: None });
     }
 
@@ -218,7 +243,7 @@ impl<S: Clone, O> Ledger<S, O> {
     fn ending_after(&self, version: Version) -> Option<Ending> {
         match &self.failure {
             Some((failed, cause)) if *failed <= version + 1 => Some(Ending::Failed(cause.clone())),
-            _ => (self.last == Some(version)).then_some(Ending::Finished),
+            _ => self.last.filter(|(last, _)| *last == version).map(|(_, finish)| Ending::Finished(finish)),
         }
     }
 }
@@ -236,7 +261,7 @@ mod tests {
         let mut ledger = Ledger::<_, ()>::new(2, 1, 0, u64::MAX);
         (1..=99).for_each(|version| ledger.set_state(version, version));
         while let Some((version, _)) = ledger.openable() {
-            ledger.open(version, false);
+            ledger.open(version, None);
             ledger.set_output(version, (), 0);
         }
         assert_eq!(ledger.opened, 1 + SPARE_UNFINISHED_VERSIONS);
@@ -250,7 +275,7 @@ mod tests {
         for version in 37..=39 {
             ledger.set_state(version, version);
             assert_eq!(ledger.openable(), Some((version, version)));
-            ledger.open(version, false);
+            ledger.open(version, None);
         }
         ledger
     }
@@ -293,7 +318,7 @@ mod tests {
         let mut ledger = three_in_flight();
         (37..=39).for_each(|version| complete(&mut ledger, version));
         while let Some((version, _)) = ledger.openable() {
-            ledger.open(version, false);
+            ledger.open(version, None);
             complete(&mut ledger, version);
         }
         assert_eq!(ledger.cut().unwrap().versions.len() as u64, MAX_UNSAVED_VERSIONS);
@@ -307,7 +332,7 @@ mod tests {
         let mut ledger = Ledger::<_, ()>::new(1, 600, 0, u64::MAX);
         (1..=600).for_each(|version| ledger.set_state(version, version));
         while let Some((version, _)) = ledger.openable() {
-            ledger.open(version, false);
+            ledger.open(version, None);
         }
         assert_eq!(ledger.opened, MAX_UNSAVED_VERSIONS);
         ledger.set_state(601, 601);

@@ -21,7 +21,7 @@ pub struct RunQuery {
     pub name: Option<String>,
     /// Only those in this phase.
     pub phase: Option<Phase>,
-    /// Only those that have not ended.
+    /// Only those that have not ended, or have yet to deliver.
     pub active: bool,
     /// Only those that are known to have ended before this moment, in milliseconds since 1970.
     pub ended_before_ms: Option<u64>,
@@ -57,7 +57,7 @@ impl RunStatus {
 }
 
 impl RunQuery {
-    /// Whether no run that has ended is wanted.
+    /// Whether no run that has ended and is delivered is wanted.
     pub fn is_of_active_runs(&self) -> bool {
         self.active || self.phase.is_some_and(|phase| !phase.has_ended())
     }
@@ -66,16 +66,14 @@ impl RunQuery {
     pub fn may_want(&self, Label { owner, name, ended }: &Label) -> bool {
         let fits_end = match *ended {
             Some((phase, at_ms)) => {
-                !self.active
-                    && self.phase.is_none_or(|it| it == phase)
-                    && self.ended_before_ms.is_none_or(|it| at_ms < it)
+                self.phase.is_none_or(|it| it == phase) && self.ended_before_ms.is_none_or(|it| at_ms < it)
             }
             None => self.phase.is_none_or(|phase| !phase.has_ended()) && self.ended_before_ms.is_none(),
         };
         fits_end && self.owner.as_ref().is_none_or(|it| it == owner) && self.name.as_ref().is_none_or(|it| it == name)
     }
 
-    /// Whether this one is, on some page.
+    /// Whether this one is, on some page. Whether it is `active` is not looked at, as that needs its deliveries.
     pub fn wants(&self, run: &RunStatus) -> bool {
         let is_end_known = self.ended_before_ms.is_none() || run.ended_at_ms.is_some();
         is_end_known && self.may_want(&run.label()) && self.phase.is_none_or(|phase| phase == run.phase)

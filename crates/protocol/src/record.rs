@@ -3,7 +3,7 @@
 //! Each change is one compare-and-swap of the whole record, so the record alone says what is saved and who may save
 //! more. Every field has a [bound](crate::bounds).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_mirror::Term;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::{
     delivery::Destination,
     halt::Halt,
     layout::Layout,
-    ledger::Ending,
+    ledger::{Ending, Finish},
     orders::CommandId,
     pause::Condition,
     provenance::Parent,
@@ -132,6 +132,12 @@ pub struct RunRecord {
     /// When it finished, failed or was cancelled.
     #[serde(default)]
     pub ended_at_ms: Option<u64>,
+    /// Why it finished. Release 0.1 did not note that.
+    #[serde(default)]
+    pub finish: Option<Finish>,
+    /// The connections whose database has had a mark of its progress. One that lacks that now has lost it.
+    #[serde(default)]
+    pub marked_in: BTreeSet<String>,
     /// When its last coordinator expected it to finish.
     #[serde(default)]
     pub expected_end_ms: Option<u64>,
@@ -252,6 +258,8 @@ impl RunRecord {
             replans: Replans::default(),
             began_at_ms: None,
             ended_at_ms: None,
+            finish: None,
+            marked_in: BTreeSet::new(),
             expected_end_ms: None,
             restored_at: None,
             deleted_at_ms: None,
@@ -389,7 +397,8 @@ impl RunRecord {
         self.missing = None;
         self.batches.clear();
         match ending {
-            Ending::Finished => self.report(Phase::Finished, None),
+            Ending::Finished(_) if self.is_stopped() => {}
+            Ending::Finished(finish) => (self.phase, self.reason, self.finish) = (Phase::Finished, None, Some(finish)),
             Ending::Failed(failure) => self.report(Phase::Failed, Some(failure.summary().into())),
         }
     }
@@ -398,6 +407,8 @@ impl RunRecord {
     pub fn control(&mut self, control: Control) -> Result<(), Refusal> {
         let was_halted = control == Control::Resume && self.lift_halt();
         let (phase, reason) = match control {
+            // It changes nothing of how the run stands.
+            Control::Redeliver => return Ok(()),
             // It may still have rows to deliver.
             _ if was_halted && self.phase.has_ended() => return Ok(()),
             Control::Resume if self.phase.has_ended() && self.replay_error.is_some() => {
@@ -458,7 +469,9 @@ impl RunRecord {
         };
         // A catalog that has lost an order gives its number to the next, so the count alone says nothing.
         let are_same_orders = (&self.commands, &self.amendments) == (&other.commands, &other.amendments);
-        gist(self) == gist(other) && self.batches == other.batches && are_same_orders
+        gist(self) == gist(other)
+            && (&self.batches, &self.marked_in) == (&other.batches, &other.marked_in)
+            && are_same_orders
     }
 
     /// Whether the other lacks something of this record that must never be taken back, given that it is not the later one.
@@ -471,6 +484,7 @@ impl RunRecord {
         // No coordinator reports on a run that is stopped, so one without a reason of its own gets that of its readers.
         let reason = self.reason.as_deref().map(String::from);
         let reason = reason.or_else(|| self.replay_obstacle().filter(|_| self.phase.has_ended()));
+        let finish = self.finish.filter(|_| self.phase == Phase::Finished);
         RunStatus {
             id: self.run.id.clone(),
             uid: self.facts.submission.to_string(),
@@ -488,6 +502,8 @@ impl RunRecord {
             submitted_at_ms: self.facts.submitted_at_ms,
             began_at_ms: self.began_at_ms,
             ended_at_ms: self.ended_at_ms,
+            ended_by: finish.map(Finish::ended_by),
+            converged: finish.and_then(Finish::converged),
             expected_end_ms: self.expected_end_ms.filter(|_| self.phase == Phase::Running),
             lag_ms: None,
             orders: self.orders,
@@ -598,7 +614,7 @@ pub(crate) mod tests {
     #[test]
     fn computing_a_finished_run_again_leaves_it_finished() {
         let mut record = led_under(7);
-        record.end(Ending::Finished);
+        record.end(Ending::Finished(Finish::Counted));
         record.missing = Some(FileName { group: 0, epoch: 1, version: 1, digest: Digest(2) });
         assert!(record.wants_coordinator());
         record.give_up_replay(Condition::Copy, "an input has changed");

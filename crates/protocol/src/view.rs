@@ -103,6 +103,16 @@ impl Phase {
     }
 }
 
+/// What has made a finished run's last iteration the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EndedBy {
+    /// `until` was true, be it only in the last of the `iterations`.
+    Until,
+    /// It has run them all.
+    Iterations,
+}
+
 /// A run, as `baton status` shows it. As JSON it also has its [`RunStatus::reason_code`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -139,12 +149,16 @@ pub struct RunStatus {
     pub began_at_ms: Option<u64>,
     /// When it finished, failed or was cancelled.
     pub ended_at_ms: Option<u64>,
+    /// Why it finished. That is not known of a run that release 0.1 has finished.
+    pub ended_by: Option<EndedBy>,
+    /// Whether its `until` came true, if it has one and [`Self::ended_by`] is known.
+    pub converged: Option<bool>,
     /// While it is queued or running, when it is expected to finish. An endless run, or one with a stream, has no such time.
     pub expected_end_ms: Option<u64>,
     /// For a run that reads Kafka and has not ended: how long ago the first batch ended that it has yet to save, or 0 if that
     /// has not ended. Only a request for the status or for a list fills it in.
     pub lag_ms: Option<u64>,
-    /// How many submissions, pauses, resumes, cancels and deletes this id has had. An order that quotes this number is
+    /// How many submissions, deletes and other orders this id has had. An order that quotes this number is
     /// carried out only while it holds, so a copy that was held up in a frozen node cannot undo a later order.
     pub orders: u64,
     /// The sinks that go to a database. Only a request for the status fills in how far they have come.
@@ -244,6 +258,8 @@ pub enum Control {
     Resume,
     /// End at the saved version.
     Cancel,
+    /// Deliver from the first version again, to the databases that have lost their mark of its progress.
+    Redeliver,
 }
 
 /// A request to stop honouring someone's tokens.

@@ -44,6 +44,7 @@ impl RunStatus {
     pub fn up_to(mut self, visible: &Visible) -> Self {
         if self.phase.has_ended() && !visible.has_ended || (visible.withholds_order && !self.phase.has_ended()) {
             (self.phase, self.reason, self.ended_at_ms) = (Phase::Paused, Some(visible.reason.clone()), None);
+            (self.ended_by, self.converged) = (None, None);
         }
         // Its own reason would be about a later version than the one at which it seems to stand.
         if self.phase == Phase::Running && visible.version < self.saved_version {

@@ -35,10 +35,6 @@ pub fn has_places(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
 
-pub fn has_local_zone(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Timestamp(_, Some(zone)) if &**zone != "UTC")
-}
-
 /// Whether it has the places of a quotient or a mean of decimals.
 pub fn is_quotient(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Decimal128(_, QUOTIENT_PLACES..) | DataType::Decimal256(_, QUOTIENT_PLACES..))

@@ -44,7 +44,7 @@ mod tuning;
 mod used_columns;
 mod values;
 
-pub use baton_sql::{ONLY_STARTS, type_name};
+pub use baton_sql::{InputPath, ONLY_STARTS, type_name};
 
 pub use crate::{
     cache::Submissions,

@@ -39,10 +39,8 @@ pub(crate) async fn survey(
         surveys.push(if let Some(surveyed) = inherited(position) {
             ready(Ok(surveyed)).left_future()
         } else if input.spec.is_captured() {
-            let snapshot = captor
-                .capture(&input.spec, &mut cleared.sources)
-                .await
-                .map_err(|refusal| uncaptured(input, refusal))?;
+            let snapshot =
+                captor.capture(input, &mut cleared.sources).await.map_err(|refusal| uncaptured(input, refusal))?;
             let scope = InputScope { path: input.spec.path.clone(), ..InputScope::default() };
             ready(Ok((snapshot, scope, Origin::Here))).left_future()
         } else if let Err(error) = cleared.locate(root, input).await? {

@@ -24,7 +24,7 @@ pub trait Captor: Send {
     fn announce(&mut self, spec: &InputSpec, earlier: Option<&Snapshot>);
 
     /// All rows of an input that [is captured](InputSpec::is_captured). If they come from other `sources`, it adds those.
-    async fn capture(&mut self, spec: &InputSpec, sources: &mut Sources) -> Result<Snapshot, Refusal>;
+    async fn capture(&mut self, input: &InputPath, sources: &mut Sources) -> Result<Snapshot, Refusal>;
 }
 
 /// What a submission has of its client's groups.

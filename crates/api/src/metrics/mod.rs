@@ -139,6 +139,11 @@ fn add_runs(page: &Page, runs: &[RunStatus], phases: &[Phase]) {
     for (run, lag_ms) in runs.iter().filter_map(|run| Some((run, run.lag_ms?))) {
         lag.with_label_values(&[&run.id, &run.owner]).set(lag_ms as f64 / 1000.0);
     }
+    let help = "For each sink of an active run that goes to a database: how many saved versions its table lacks.";
+    let undelivered = page.gauges("baton_delivery_lag_versions", help, &["run", "owner", "sink"]);
+    for (run, delivery) in runs.iter().flat_map(|run| run.deliveries.iter().map(move |delivery| (run, delivery))) {
+        undelivered.with_label_values(&[&run.id, &run.owner, &delivery.sink]).set(run.undelivered_versions(delivery));
+    }
     let help = "The newest saved version of each run that has not ended.";
     let saved = page.gauges("baton_run_saved_version", help, &["run", "owner", "phase"]);
     for run in runs.iter().filter(|run| !run.phase.has_ended()) {

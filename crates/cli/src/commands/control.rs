@@ -1,4 +1,4 @@
-//! `pause`, `resume`, `cancel`, `drain` and `forget`.
+//! `pause`, `resume`, `cancel`, `redeliver`, `drain` and `forget`.
 
 use std::{
     collections::BTreeSet,

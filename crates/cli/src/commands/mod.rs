@@ -31,7 +31,7 @@ use baton_protocol::view::{Phase, RunStatus};
 
 use crate::show;
 
-/// Makes sure that no script takes a part of the answer for all of it.
+/// Makes sure that no script takes a part of the answer for all of it, and warns of a loop that has not converged.
 fn fail_if_cut_short(status: &RunStatus) -> Result<()> {
     let RunStatus { id, saved_version, .. } = status;
     let kept = match saved_version {
@@ -43,6 +43,13 @@ fn fail_if_cut_short(status: &RunStatus) -> Result<()> {
             bail!("run {id} failed: {}; {kept}", status.reason.as_deref().unwrap_or("no reason given"))
         }
         Phase::Cancelled => bail!("run {id} was cancelled; {kept}"),
+        _ if status.converged == Some(false) => {
+            let iterations = show::count(*saved_version, "iteration");
+            show::note(format_args!(
+                "warning: `until` was never true, and run {id} has ended at its limit of {iterations}"
+            ));
+            Ok(())
+        }
         _ => Ok(()),
     }
 }

@@ -54,7 +54,7 @@ struct Filter {
     /// List only the runs in this phase
     #[arg(long, value_parser = Phase::ALL.map(Phase::name))]
     phase: Option<String>,
-    /// List only the runs that have not ended
+    /// List only the runs that have not ended, or have yet to deliver
     #[arg(long)]
     active: bool,
 }
@@ -130,6 +130,10 @@ fn describe(status: &RunStatus) -> Lines {
             .into_iter();
     let times = times.filter_map(|(event, ms)| Some(format!("{event} at {}", show::moment(ms?))));
     lines.extend(times.reduce(|began, ended| format!("{began}, {ended}")));
+    lines.extend(status.converged.map(|converged| match converged {
+        true => "ended by `until`".into(),
+        false => "ended by `iterations`: `until` was never true".into(),
+    }));
     lines.extend(status.lag_ms.map(|lag_ms| format!("{:.1} s behind Kafka", lag_ms as f64 / 1000.0)));
     lines.extend(status.deliveries.iter().map(show::delivery));
     if status.unconfirmed {
@@ -146,7 +150,9 @@ fn list_runs(runs: &[RunStatus]) -> Lines {
         let saved = show::saved_of(run.saved_version, run.iterations);
         let reason = run.reason.as_ref().or(run.deliveries.iter().find_map(|delivery| delivery.reason.as_ref()));
         let lacking = run.deliveries.iter().find(|delivery| delivery.is_inexact()).map(show::delivery);
-        let reason = reason.or(lacking.as_ref()).and_then(|reason| reason.lines().next()).unwrap_or_default();
+        let unconverged = (run.converged == Some(false)).then_some("`until` was never true");
+        let reason =
+            reason.or(lacking.as_ref()).and_then(|reason| reason.lines().next()).or(unconverged).unwrap_or_default();
         vec![run.id.clone(), run.name.clone(), run.owner.clone(), run.phase.name().into(), saved, reason.to_owned()]
     };
     show::table(&["RUN", "WORKFLOW", "OWNER", "PHASE", "SAVED", "REASON"], runs.iter().map(row).collect())

@@ -53,6 +53,7 @@ struct Outcome<'a> {
     id: &'a str,
     params: &'a Params,
     phase: Phase,
+    ended_by: Option<baton_protocol::view::EndedBy>,
     version: Version,
     rows: Vec<Box<RawValue>>,
 }
@@ -112,7 +113,14 @@ async fn compare(client: &Client, runs: &[SweptRun], (sweep, table): (&Sweep, &s
         };
         if format == Format::Json {
             let rows = rows.as_ref().map(baton_api::row_objects).transpose()?.unwrap_or_default();
-            show::print_json(serde_json::to_string(&Outcome { id, params: &run.params, phase, version, rows })?);
+            show::print_json(serde_json::to_string(&Outcome {
+                id,
+                params: &run.params,
+                phase,
+                ended_by: status.ended_by,
+                version,
+                rows,
+            })?);
         } else if let Some(rows) = rows {
             is_cut |= rows.num_rows() > TEXT_ROWS;
             shown.push(beside(labels(run, &sweep.values), &rows.slice(0, rows.num_rows().min(TEXT_ROWS)))?);

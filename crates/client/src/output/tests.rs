@@ -70,6 +70,8 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         expected_end_ms: None,
         lag_ms: None,
         ended_at_ms: None,
+        ended_by: None,
+        converged: None,
         orders: 1,
         deliveries: vec![],
         unconfirmed: false,

@@ -78,12 +78,6 @@ pub(crate) trait Store: Send + Sync {
         Ok(vec![None; files.len()])
     }
 
-    /// Whether the pinned file at `path` is gone for good, although opening it has only said that it is missing. Its
-    /// `neighbours` are files that were there with it.
-    fn is_removed(&self, _path: &str, _neighbours: &[String]) -> Result<bool> {
-        Ok(false)
-    }
-
     /// Where the folder `path` is in the whole file system or bucket, without a slash at either end: as it is named, and
     /// as it really is if that differs.
     fn locations(&self, path: &str) -> Result<Vec<String>>;

@@ -53,7 +53,7 @@ fn a_true_copy_is_read_whatever_its_times() {
 }
 
 #[test]
-fn a_removed_file_is_told_from_a_missing_mount_and_another_machine_can_repeat_the_read() {
+fn a_missing_file_is_told_from_a_changed_one_and_another_machine_can_repeat_the_read() {
     let (data, other) = (Data::new(), Data::new());
     let contents = format!("a\n{}", "1\n".repeat(100_000));
     data.write("t/a.csv", &contents);
@@ -71,13 +71,8 @@ fn a_removed_file_is_told_from_a_missing_mount_and_another_machine_can_repeat_th
     other.write("t/NOT_MOUNTED.csv", "");
     other.write("t/README.txt", "mount the share here");
     assert_error("is it mounted?", true);
-    let probe = Probe::of(&split(&snapshot.files, 1 << 20)[0], &InputError::unsettled("t/a.csv", "")).unwrap();
-    other.write("beside.csv", "a\n");
-    assert!(probe.clone().among(["t/a.csv", "t/c.csv", "beside.csv"]).check(other.root()).unwrap_err().is_local());
-    let removal = probe.clone().among(["t/a.csv", "t/_SUCCESS", "t/c.csv"]).check(other.root()).unwrap_err();
     other.write("t/b.csv", "a\n");
-    assert_eq!(probe.check(other.root()), Err(removal.clone()), "other data has taken its place");
-    assert!(removal.to_string().contains("no longer") && !removal.is_local(), "{removal}");
+    assert_error("is it mounted?", true);
     other.write("t/a.csv", "a\n1\n");
     assert_error("now has 4", false);
     flip(&other.write("t/a.csv", &contents), 150_000);

@@ -1,6 +1,7 @@
 //! The two kinds of value that PostgreSQL has no type for: its texts hold no U+0000, and its times end at microseconds.
 //!
 //! To wait would let one such value hold up all of a run's later rows. So the nearest value is delivered, and the status counts it.
+//! Only release 0.1 has saved versions with U+0000: it is now an error of the iteration.
 
 use std::borrow::Cow;
 

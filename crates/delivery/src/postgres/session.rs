@@ -176,11 +176,12 @@ impl Session for PostgresSession {
     }
 
     async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()> {
-        promptly(self.client.batch_execute(&format!("{LOCK_TIMEOUT}; {}", first_progress(run, version)))).await
+        let script = format!("{LOCK_TIMEOUT}; {DURABLE}; {}", first_progress(run, version));
+        promptly(self.client.batch_execute(&script)).await
     }
 
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
-    async fn prepare(&self, run: &Run, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
+    async fn prepare(&self, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
         let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, ";
         let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned(), "uid, connection")];
         for (sink, schema) in sinks {
@@ -199,7 +200,6 @@ impl Session for PostgresSession {
                 script += &creation(&table, &format!("{columns}CONSTRAINT {index} PRIMARY KEY ({key})"));
             }
         }
-        script += &first_progress(run, 0);
         promptly(self.client.batch_execute(&script)).await
     }
 

@@ -56,6 +56,7 @@ impl Worker {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
         }
+        super::settings::check_settings(&parent, &child, &fork, &checkpoint.head.pending)?;
         let (mut record, mut submission) = self.inherit(&parent, child, (&entry, quote)).await?;
         record.facts.request = digest;
         let mut head = self.take_over(&record, checkpoint).await?;

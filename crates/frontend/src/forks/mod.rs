@@ -6,6 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `fork` | a user's fork |
+//! | `settings` | which parameters it can change |
 //! | `questions` | queries about one version: previews, and the way of a row that is not in a sink |
 //! | `checkpoints` | a run's checkpoint after any saved version, be it kept or computed again |
 //! | `inherit` | all that a fork, a scratch run or a run of a sweep has from another run |
@@ -20,6 +21,7 @@ mod handover;
 mod inherit;
 mod questions;
 mod scratch;
+mod settings;
 
 use std::sync::Arc;
 

@@ -62,7 +62,7 @@ impl Chain {
             carried: Vec::new(),
             sinks: Vec::new(),
             until: None,
-            doubts: Default::default(),
+            start_params: Default::default(),
             predicates: Arc::new(NoRules),
         });
         Plan {

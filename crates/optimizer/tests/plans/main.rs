@@ -31,7 +31,6 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             variety: vec![],
             ranges: vec![],
             sorted_columns: vec![0],
-            doubts: vec![],
             column_fingerprints: vec![],
             fingerprint: rows.into(),
         }

@@ -89,6 +89,15 @@ impl Fault {
         Self::garbled("the coordinator counts on prepared rows that this worker never had")
     }
 
+    /// A text in this column of the sink has a character that its database cannot hold.
+    pub(crate) fn of_nul(sink: &str, column: &str) -> Self {
+        let cause = format!(
+            "sink `{sink}`: a text in `{column}` has the character U+0000, which PostgreSQL cannot hold; \
+             remove it with `replace(TEXT, chr(0), '')`"
+        );
+        Self::Invalid(RunError(Failure::new(&cause, &cause)))
+    }
+
     /// An error in reading a split of the input with this name.
     pub(crate) fn of_read(name: &str, split: &Split, error: InputError) -> Self {
         match Probe::of(split, &error) {

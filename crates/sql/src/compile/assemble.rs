@@ -41,6 +41,7 @@ impl Compiler<'_> {
             carried: carried.into_iter().collect::<Option<_>>()?,
             sinks: sinks.into_iter().collect::<Option<_>>()?,
             until,
+            start_params: self.start_params(),
             nodes: std::mem::take(&mut self.nodes),
             predicates: Arc::new(Predicates(self.declared.clone())),
         })
@@ -144,6 +145,12 @@ impl Compiler<'_> {
             .map_err(|sql_error| self.report(from, &origin, [sql_error]))
             .ok()?;
         self.diagnostics.extend(sink.destination.as_ref().and_then(|destination| destination.check_columns(&schema)));
-        Some(Sink { name: sink.name.value.to_string(), schema, from: table.node, order_by })
+        Some(Sink {
+            name: sink.name.value.to_string(),
+            schema,
+            from: table.node,
+            order_by,
+            refuses_nul: sink.destination.is_some(),
+        })
     }
 }

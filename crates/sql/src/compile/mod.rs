@@ -5,6 +5,7 @@
 mod access;
 mod assemble;
 mod slashes;
+mod start_params;
 mod tables;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
@@ -22,7 +23,7 @@ use crate::{
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
     lower,
-    query::{Binder, Declarations, Mention, Query, Slash},
+    query::{Binder, Declarations, Mention, Query, Slash, Survey},
     sql_error::{SqlError, suggest},
     types::storable,
     unique::distinct_names,
@@ -52,6 +53,8 @@ struct Compiler<'a> {
     progress: &'a dyn Fn(&Location),
     /// The text of each query and each input, by its origin.
     sources: HashMap<String, Text>,
+    /// What each query names, by its origin.
+    surveys: HashMap<String, Survey>,
     positions: HashMap<&'a str, usize>,
     /// The query of each step and each `start`, until it is compiled.
     queries: Vec<Option<Query>>,
@@ -98,6 +101,7 @@ impl<'a> Compiler<'a> {
             facts,
             progress,
             sources: HashMap::new(),
+            surveys: HashMap::new(),
             positions: sections.tables.iter().enumerate().map(|(at, table)| (&*table.name.value, at)).collect(),
             queries: vec![],
             varies_with: vec![None; sections.tables.len()],
@@ -124,7 +128,10 @@ impl<'a> Compiler<'a> {
     fn parse(&mut self, sql: &Text, origin: &str) -> Option<Query> {
         self.sources.insert(origin.into(), sql.clone());
         self.begin(sql, origin.into());
-        Query::parse(&sql.value, &self.declared).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
+        let query =
+            Query::parse(&sql.value, &self.declared).map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()?;
+        self.surveys.insert(origin.into(), query.survey.clone());
+        Some(query)
     }
 
     fn begin(&self, sql: &Text, origin: String) {

@@ -18,9 +18,9 @@ use arrow::{
     array::{ArrayRef, AsArray},
     datatypes::{DataType, Int64Type},
 };
-use baton_plan::{EvalError, Expr, ExprKind};
+use baton_plan::{Expr, ExprKind};
 use baton_types::{Style, formatter};
-use datafusion_common::{DataFusionError, Result, ScalarValue, exec_err};
+use datafusion_common::{Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use formats::{as_strftime, strftime_formats};
 pub use packed::Packing;

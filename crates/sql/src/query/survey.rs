@@ -40,6 +40,8 @@ pub struct Survey {
     pub models: Vec<Mention>,
     /// `$iteration` and `$last`.
     pub variables: Vec<Mention>,
+    /// The parameters, without their `$`.
+    pub params: Vec<String>,
     /// Whether it is or has a `SELECT`.
     pub has_query: bool,
 }
@@ -179,6 +181,7 @@ impl Surveyor<'_> {
         let known = ["$iteration", "$last"];
         let params = self.declared.map(|declared| &declared.params);
         if params.zip(name.strip_prefix('$')).is_some_and(|(params, name)| params.contains_key(name)) {
+            self.survey.params.push(name[1..].into());
             return Ok(());
         } else if !known.contains(&name) {
             let params = Vec::from_iter(params.into_iter().flatten().map(|(name, _)| format!("${name}")));

@@ -119,13 +119,6 @@ impl Store for Folder {
         Ok(places.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
-    fn is_removed(&self, path: &str, neighbours: &[String]) -> Result<bool> {
-        let neighbours = neighbours.to_vec();
-        mount::call(&self.0, path, 0, move |root, path| {
-            Ok(absence::is_removed(&root.join(path), neighbours.iter().map(|neighbour| root.join(neighbour))))
-        })
-    }
-
     fn locations(&self, path: &str) -> Result<Vec<String>> {
         mount::call(&self.0, path, 0, |root, path| {
             let named = std::path::absolute(root.join(path));

@@ -12,6 +12,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::{
     Arrived, Buffers, Sort,
+    nul::refuse_nul,
     offer::{claim_and_concat, repeated_bytes},
     size_of_rows,
 };
@@ -104,6 +105,7 @@ impl Sort {
         let even = (0..rows).step_by(step).map(|first| sorted.slice(first, step.min(rows - first)));
         let mut result = Sorted::default();
         for batch in even.flat_map(|batch| batch.cut(READING_FACTOR * file_bytes, Batch::arrow_bytes)) {
+            refuse_nul(&executor.plan.graph.sinks[self.sink], &batch)?;
             result.hash_sum += hash_rows(batch.columns(), batch.rows()).into_iter().map(u128::from).sum::<u128>();
             let encoded = batch.scrubbed().encode_packed();
             check_savable("a row of a sink", encoded.len())?;

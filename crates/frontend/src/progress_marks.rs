@@ -1,0 +1,62 @@
+//! Which databases have had a mark of a run's progress.
+//!
+//! A database without one may be new to the run, restored from before it, or one whose rows were worked off and whose mark was
+//! then removed. The run's record tells the first from the others. Only a person can tell those apart, so delivery waits for one.
+
+use baton_protocol::{
+    record::RunRecord,
+    view::{Refusal, RunStatus},
+};
+
+use crate::{Worker, deliveries, runs::Terms, unavailable};
+
+impl Worker {
+    /// Whether this connection's database has had the run's mark.
+    pub async fn was_marked(&self, id: &str, uid: &str, connection: &str) -> Result<bool, Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        Ok(self.meant(&entry, id, &mut Some(uid.into())).await?.marked_in.contains(connection))
+    }
+
+    /// The same, as far as this worker knows without asking.
+    pub fn seems_marked(&self, id: &str, connection: &str) -> bool {
+        self.parts.registry.seen.newest(id).is_some_and(|record| record.marked_in.contains(connection))
+    }
+
+    /// Notes that it has the mark, and returns once no restart of the catalog can take that back. No row may be sent before.
+    pub async fn note_mark(&self, id: &str, uid: &str, connection: &str) -> Result<(), Refusal> {
+        let registry = &self.parts.registry;
+        let has_it =
+            |record: &RunRecord| record.facts.submission.to_string() == uid && record.marked_in.contains(connection);
+        loop {
+            let entry = registry.get(id).await.map_err(unavailable)?;
+            let mut record = self.meant(&entry, id, &mut Some(uid.into())).await?.clone();
+            if record.marked_in.insert(connection.into()) {
+                registry.swap(&entry, record).await.map_err(unavailable)?;
+            } else if registry.seen.confirmed(id).is_some_and(|confirmed| has_it(&confirmed)) {
+                return Ok(());
+            } else {
+                return registry.confirm(&record).await.map_err(unavailable);
+            }
+        }
+    }
+
+    /// Has the databases that have lost the run's mark taken for new ones.
+    pub(crate) async fn redeliver(&self, id: &str, mut terms: Terms) -> Result<RunStatus, Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut terms.uid).await?;
+        let (uid, reports) = (record.status().uid, deliveries::confirmed_reports(&self.parts, record).await);
+        let mut lacking = reports.map_err(unavailable)?;
+        lacking.retain(|_, report| report.retry_status.is_none() && !report.delivered.contains_key(&uid));
+        let forget = |record: &mut RunRecord| match record
+            .marked_in
+            .extract_if(.., |connection| lacking.contains_key(connection))
+            .count()
+        {
+            0 => Err(Refusal::Invalid(format!("no database is known to have lost the progress of run {id}"))),
+            _ => Ok(()),
+        };
+        let record = self.change(id, terms, forget).await?;
+        self.parts.registry.confirm(&record).await.map_err(unavailable)?;
+        Ok(record.status())
+    }
+}
