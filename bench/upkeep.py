@@ -42,8 +42,9 @@ class Fleet(contextlib.ExitStack):
         cores = sorted(os.sched_getaffinity(0))
         self.cores = cores[2:]
         (self.folder / "workflow.yaml").write_text(WORKFLOW)
+        as_member = "--members", self.members, "--insecure"
         self.catalog = [
-            self.spawn(f"catalog-{at}", cores[:2], given.baton, "catalog", "--listen", at, "--members", self.members)
+            self.spawn(f"catalog-{at}", cores[:2], given.baton, "catalog", "--listen", at, *as_member)
             for at in self.members.split(",")
         ]
         self.workers = [self.start(number, given.baton) for number in range(given.workers)]

@@ -384,6 +384,21 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Caller"}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/restrictions:
+    get:
+      operationId: restrictions
+      summary: "The restrictions of the caller's groups, in force or lifted. An admin gets all."
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Restrictions"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restrictions/lift:
+    post:
+      operationId: lift
+      summary: "Lifts the restrictions with this name for the runs that are submitted from now on, and gives them. For an admin."
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Lift"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Restrictions"}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/tokens/revoke:
     post:
       operationId: revoke
@@ -540,6 +555,7 @@ components:
       properties:
         cluster: {type: string, description: The cluster's identity.}
         revoked: {type: object, description: "By name, the number of its last revocation."}
+        restrictions: {$ref: "#/components/schemas/Restrictions"}
         descent: {type: object, description: What tells it from a copy of its folders.}
     BackupPage:
       type: object
@@ -586,6 +602,24 @@ components:
         admin: {type: boolean}
         groups: {type: array, items: {type: string}}
         now_ms: {type: integer, description: "The worker's time of day, in milliseconds since 1970."}
+    Restrictions:
+      type: object
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/Restriction"}}
+        connections: {type: array, items: {$ref: "#/components/schemas/Restriction"}}
+    Restriction:
+      type: object
+      required: [name, real_name, groups]
+      properties:
+        name: {type: string, description: "A folder, an S3 prefix or a connection."}
+        real_name: {type: string, description: Where symbolic links lead from there.}
+        groups: {type: array, items: {type: string}}
+        lifted_at_ms: {type: integer, description: Left out while it is in force.}
+    Lift:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, description: "A restriction's `name` or `real_name`."}
     Revoke:
       type: object
       required: [name, up_to_ms]

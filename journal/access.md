@@ -90,7 +90,7 @@ that is really in a restricted folder under a name that is not. It already judge
 holds for a link that changes and for a batch that comes later. The cost is that even a member of the group cannot reach
 the folder through a link from outside.
 
-Judging by the current options has a weakness: one worker that is started without them would show everything. So the
+Since then [the cluster keeps them](lasting-restrictions.md). Judging by the current options had a weakness: one worker that is started without them would show everything. So the
 record also names the restrictions that applied at submission, and a worker that lacks one shows the run only to admins.
 
 A hidden run is refused with 403, and not passed off as absent with 404. Ids are one namespace, so a submission would show

@@ -294,7 +294,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P185 | Each Python call gives what its command gives. `wait` and `follow` raise `RunError` if the run fails or is cancelled, and interrupting a call leaves the run going. | python | held | | Aimed at. |
 | P186 | Tables of Arrow, pandas and Polars go in and come out with their values, or a `BatonError` is raised. `local()` leaves nothing behind. | python | held | | Aimed at. |
 | P187 | Every worker serves the console. Its plots, queues, downloads, comparisons and experiments show the same rows as the commands, never another run's, and any view can be linked to. | commands, The console | held | | In Chromium, at each of three workers, queues, downloads, a comparison and a plot equalled the commands'. The forms were not tried. |
-| P188 | A run can be read, forked, previewed or used as an input only by those who could have submitted its inputs. To all others it is in no list or metric, and gets 403. Old runs follow a changed restriction. | security, Groups; inputs | broken | R2-N-security-a-lifted-restriction-opened-its-runs | At ab9d6347: 1832 requests: an outsider saw no restricted sweep's run, nor one over its table, in any read, list or metric. Not forks, previews or changed restrictions. |
+| P188 | A run can be read, forked, previewed or used as an input only by those who could have submitted its inputs. To all others it is in no list or metric, and gets 403. Old runs follow a changed restriction. | security, Groups; inputs | held | | At ab9d6347: 1832 requests: an outsider saw no restricted sweep's run, nor one over its table, in any read, list or metric. Not forks, previews or changed restrictions. |
 | P189 | `--restrict-postgres` binds PostgreSQL, Kafka and Iceberg connections, and a table that runs deliver to is an input only for those whom no restriction binds. | security, Groups; operations | held | | An outsider was refused each kind of connection, the member's run and its delivered table. |
 | P190 | A token works only in the cluster that answered when it was made, and only between its dates. Clients send it only over TLS. | security, People | held | | At ab9d6347: staged: a token is refused by a new cluster of the same authority. Not dates. |
 | P191 | Without a quorum a secured worker gives no state or rows. While the catalog is closed, `forget` needs a new admin's token. | security, People; operations, When the catalog restarts | held | | At ab9d6347: only 3 reads without a quorum; staged: `forget` takes only the recovery token. |

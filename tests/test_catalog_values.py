@@ -39,10 +39,11 @@ def has_a_name(cluster):
     return any(name.encode() in in_catalog(cluster) for name in NAMES)
 
 
-def test_a_submission_without_values_is_in_the_catalog(runs):
+def test_the_catalog_has_a_runs_id_and_not_its_workflow(runs):
     (runs.data / "t.csv").write_text(f"name,paid\n{NAMES[0]},1\n")
-    runs.finish(reading("t.csv", query := "SELECT sum(paid) AS n FROM t"))
-    assert query.encode() in in_catalog(runs.cluster) and not has_a_name(runs.cluster)
+    run = runs.finish(reading("t.csv", query := "SELECT sum(paid) AS n FROM t"))
+    contents = in_catalog(runs.cluster)
+    assert run.encode() in contents and query.encode() not in contents and bytes(runs.data) not in contents
 
 
 def test_the_catalog_has_no_category_of_a_model(runs):
@@ -66,10 +67,7 @@ def test_the_catalog_has_no_first_row_of_a_csv_file(runs):
     assert not has_a_name(runs.cluster)
 
 
-LEFT_OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-word-of-the-path-makes-a-header.md")
-
-
-@pytest.mark.parametrize(("file", "alias"), [("arson.csv", "n"), pytest.param("t.csv", "arson", marks=LEFT_OPEN)])
+@pytest.mark.parametrize(("file", "alias"), [("arson.csv", "n"), ("t.csv", "arson")])
 def test_nor_one_that_has_a_word_of_its_path(file, alias, runs):
     (runs.data / file).write_text("".join(f"{name},arson\n" for name in NAMES))
     workflow = runs.file(reading(file, f"SELECT count(*) AS {alias} FROM t"))
@@ -117,7 +115,13 @@ def test_nor_does_a_reason_bring_one_there(runs):
     assert not has_a_name(runs.cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S11-values-of-rows-reach-the-catalog.md")
+def test_nor_does_the_reason_for_a_wait(runs):
+    runs.batch(1, {"n": [1]}, stream := f"name={NAMES[0]}")
+    run = runs.submit(reading(stream + "/{iteration}/"))
+    runs.cluster.wait_for_status(run, "a wait", lambda it: NAMES[0] in (it["reason"] or ""))
+    assert not has_a_name(runs.cluster)
+
+
 def test_nor_does_a_link(runs):
     runs.put(f"archive/name={NAMES[0]}/a.parquet", {"n": [1]})
     (runs.data / "t").symlink_to(f"archive/name={NAMES[0]}")
@@ -135,3 +139,23 @@ def test_a_run_over_partitions_outlasts_the_loss_of_the_workers(lost, runs):
     cluster.up()
     assert NAMES[0] in cluster.analyst("op", "--admin").command("table", run, "sinks/out", "--format", "csv").stdout
     assert not has_a_name(cluster)
+
+
+def test_what_the_release_before_has_stored_still_opens(earlier, tmp_path, monkeypatch):
+    """It kept one submission in the clear, and the other encrypted in its own way."""
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with SecuredCluster(tmp_path, 2) as cluster:
+        runs = SmallRuns(cluster, tmp_path)
+        runs.put("t/year=2026/a.parquet", {"n": [1]})
+        runs.put("a.parquet", {"n": [1]})
+        made = [runs.finish(reading(source)) for source in ("t/", "a.parquet")]
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.up()
+        assert [runs.column(run, "n") for run in made] == [[1, 1]] * 2
+        baton("down", "--dir", cluster.folder)
+        for node in cluster.nodes("worker"):
+            shutil.rmtree(node["dir"])
+        cluster.up()
+        admin = cluster.analyst("op", "--admin")
+        assert all("count(*)" in admin.command("show", run, "--json").stdout for run in made)

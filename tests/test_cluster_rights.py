@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import BATON, baton, wait_for
+from harness import baton, wait_for
 from harness.by_hand import kill, start
 from harness.secured import SecuredCluster, token_of_no_cluster
 
@@ -48,7 +48,7 @@ def restart(cluster, number, change):
     wait_for("the worker", is_ready)
 
 
-def test_a_restriction_holds_until_every_worker_has_started_without_it_or_is_gone(tmp_path):
+def test_a_restriction_holds_at_every_worker_until_it_is_lifted(tmp_path):
     options, sink = with_secrets(tmp_path), {"postgres": {"connection": "queue", "table": "t"}}
 
     def without(command):
@@ -67,7 +67,12 @@ def test_a_restriction_holds_until_every_worker_has_started_without_it_or_is_gon
         kill(last := cluster.nodes("worker")[2])
         assert submit(cluster, bob, "his").status == 403
         cluster.command("forget", last["name"])
-        assert submit(cluster, bob, "his").status == 200
+        assert submit(cluster, bob, "his").status == 403
+        cluster.command("lift", cluster.data / "siu")
+        assert submit(cluster, bob, "his").status == submit(cluster, bob, "linked", "link.csv").status == 200
+        assert submit(cluster, bob, "sent", "open.csv", sink).status == 403
+        cluster.command("lift", "queue")
+        assert submit(cluster, bob, "sent", "open.csv", sink).status == 200
 
 
 def test_a_restriction_that_one_worker_is_given_closes_old_runs_at_all(tmp_path):
@@ -245,43 +250,6 @@ def test_a_recovery_token_forgets_the_rest_once_the_catalog_has_opened(tmp_path)
         assert answer(cluster, new, *forget).status == 200
         cluster.command("revoke", "op")
         assert answer(cluster, new, *forget).status == 401
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md")
-def test_a_restriction_holds_at_a_worker_of_an_earlier_release(earlier, tmp_path, monkeypatch):
-    options = with_secrets(tmp_path)
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    with SecuredCluster(tmp_path, 2) as cluster:
-        restart(cluster, 1, lambda command: [BATON, *command[1:], *options])
-        assert submit(cluster, cluster.token("bob"), "his").status == 403
-
-
-STILL_VALID = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-S9-a-revoked-token-works-again.md")
-
-
-@STILL_VALID
-def test_an_upgraded_cluster_refuses_a_token_of_no_cluster(earlier, tmp_path, monkeypatch):
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    with SecuredCluster(tmp_path, 2) as cluster:
-        baton("down", "--dir", cluster.folder)
-        monkeypatch.undo()
-        cluster.up()
-        assert answer(cluster, token_of_no_cluster(cluster.authority, "eve")).status == 401
-
-
-@STILL_VALID
-def test_a_worker_of_an_earlier_release_knows_that_all_tokens_have_ended(earlier, tmp_path, monkeypatch):
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    with SecuredCluster(tmp_path, 3) as cluster:
-        eve, nodes = cluster.token("eve"), cluster.nodes()
-        catalog, old, *others = [kill(node) for node in nodes]
-        for node in nodes[1:]:
-            shutil.rmtree(node["dir"])
-        monkeypatch.undo()
-        for command in catalog, *others:
-            start(cluster, [BATON, *command[1:]])
-        start(cluster, old)
-        assert answer(cluster, eve).status == 401
 
 
 def test_a_token_stays_revoked_when_each_half_of_a_fleet_forgets_the_other(tmp_path):

@@ -15,7 +15,7 @@ def test_an_untested_etcd_is_refused_before_its_data_is_touched(tmp_path, releas
     etcd.chmod(0o755)
     address = "127.0.0.1:7410"
     done = subprocess.run(
-        [BATON, "catalog", "--dir", tmp_path / "catalog", "--listen", address, "--members", address],
+        [BATON, "catalog", "--dir", tmp_path / "catalog", "--listen", address, "--members", address, "--insecure"],
         env={**os.environ, "PATH": str(tmp_path)},
         capture_output=True,
         text=True,

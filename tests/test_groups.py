@@ -169,7 +169,7 @@ def test_old_runs_follow_new_restrictions_and_revoked_groups(tmp_path):
         cluster.command("revoke", "bob")
         bob = cluster.token("bob")
         assert readers("after") == [False, False]
-        # A restriction that has gone missing opens no run that was submitted under it.
+        # A restriction whose option has gone missing stays.
         restart(f"{cluster.data}/siu2=siu")
         assert readers("after") == [False, False] and cluster.status("after")["owner"] == "ann"
 

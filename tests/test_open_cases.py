@@ -1,18 +1,17 @@
-"""Open bugs of restored runs and of lifted restrictions."""
+"""Open bugs of restored runs."""
 
 import shutil
 
 import pytest
 from deltalake import write_deltalake
 
-from harness import Cluster, baton, wait_for
+from harness import Cluster, wait_for
 from harness.postgres import Postgres
-from harness.secured import SecuredCluster
 from test_backup import submit
 from test_backup_commits import feed
 from test_delivery_histories import begin, reach, table, take_over
 from test_postgres import wait_for_reason
-from test_real_sources import REFUSED, ROWS, people, reading
+from test_real_sources import ROWS
 
 
 def known(bug):
@@ -68,18 +67,3 @@ def test_a_restored_run_with_retain_waits_for_a_step_by_hand_without_copies_of_i
             database.query("DELETE FROM baton_progress WHERE uid = %s", f"receipt {b.status('live')['uid']}")
             reach(b, last)
             assert table(database) == list(range(last))
-
-
-@known("R2-N-security-a-lifted-restriction-opened-its-runs.md")
-def test_a_lifted_restriction_opens_no_run_from_before_it(tmp_path):
-    with SecuredCluster(tmp_path, 2) as cluster:
-        insider, _ = people(cluster, tmp_path)
-        for folder in "siu", "other":
-            insider.put(f"open/{folder}/a.parquet", ROWS)
-        run = insider.finish(reading("siu/"))
-        options = list(cluster.options)
-        for folder in "siu", "other":
-            baton("down", "--dir", cluster.folder)
-            cluster.options = [*options, "--restrict-data", f"{cluster.data}/open/{folder}=siu"]
-            cluster.up()
-            assert REFUSED in people(cluster, tmp_path)[1].refusal("status", run)

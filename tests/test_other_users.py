@@ -149,11 +149,6 @@ def test_a_cluster_is_handed_from_one_plain_user_to_another(shared):
     assert len(list(cluster.folder.parent.glob(".baton-etcd-*"))) == 2
 
 
-LEFT_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/R2-S6-other-users-of-the-host-read-through-up.md"
-)
-
-
 def test_a_node_whose_user_is_unmapped_refuses_other_unmapped_users(shared):
     cluster, run = shared
     if subprocess.run(["unshare", "--user", "true"], user=42001, cwd="/").returncode:
@@ -162,21 +157,35 @@ def test_a_node_whose_user_is_unmapped_refuses_other_unmapped_users(shared):
     assert REFUSAL in curl(runs_url(cluster), user=42002)
 
 
-@LEFT_OPEN
-def test_an_etcd_that_is_started_by_hand_refuses_another_user(tmp_path):
+def test_no_etcd_is_started_by_hand_that_another_user_could_reach_unasked(tmp_path):
     with Cluster(tmp_path / "cluster", 2, "--etcd", 1) as cluster:
         baton("down", "--dir", cluster.folder)
         address = cluster.nodes("catalog")[0]["address"]
-        start(cluster, [BATON, "catalog", "--dir", tmp_path / "member", "--listen", address, "--members", address])
-        wait_for("etcd", lambda: "etcdserver" in curl(f"http://{address}/version", user=0))
-        for port in ports_of(cluster.processes):
-            assert "etcdserver" not in curl(f"http://{port}/version", "--header", "Host: localhost")
+        command = [BATON, "catalog", "--dir", tmp_path / "member", "--listen", address, "--members", address]
+
+        def answers():
+            return "etcdserver" in curl(f"http://{address}/version")
+
+        start(cluster, command)
+        wait_for("its end", lambda: cluster.by_hand[-1].poll() is not None or ports_of(cluster.processes))
+        assert cluster.by_hand[-1].poll() == 1 and "or --insecure" in (cluster.folder / "logs/by-hand.log").read_text()
+        start(cluster, [*command, "--insecure"])
+        wait_for("etcd", answers)
 
 
-@pytest.mark.parametrize("by_address", [False, pytest.param(True, marks=LEFT_OPEN)])
+@pytest.mark.parametrize("by_address", [False, True])
 def test_a_client_sends_nothing_to_a_user_who_takes_a_workers_port(by_address, tmp_path):
     with Cluster(tmp_path, 2) as cluster:
         baton("down", "--dir", cluster.folder)
         address = cluster.nodes("worker")[0]["address"]
         words = "status", "--timeout", 1, "--cluster", address if by_address else cluster.folder
         assert_a_squatter_gets_nothing(address, lambda: baton(*words, check=False))
+
+
+def test_a_client_asks_another_users_worker_only_if_it_is_insecure(shared):
+    cluster, run = shared
+    run(42001, "up", *cluster.options)
+    words = "status", "--timeout", 1, "--cluster", cluster.nodes("worker")[0]["address"]
+    assert "only --insecure trusts it" in baton(*words, check=False).stderr
+    baton(*words, "--insecure")
+    baton(*words, env=os.environ | {"BATON_INSECURE": "true"})

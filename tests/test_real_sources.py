@@ -1,7 +1,6 @@
 """Rights go by where a run's rows really come from, whatever its workflow calls them."""
 
 import itertools
-import json
 import shutil
 
 import pyarrow as pa
@@ -9,14 +8,13 @@ import pytest
 from deltalake import write_deltalake
 from pyiceberg.catalog.rest import RestCatalog
 
-from harness import BATON, baton, wait_for
+from harness import baton, wait_for
 from harness.postgres import Postgres
 from harness.seaweed import IcebergCatalog
 from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
 from lake.conftest import Lake
 from lake.test_iceberg import create, newest, store_options
-from test_cluster_rights import restart
 
 ROWS = pa.table({"informant": ["Joe", "Eve"], "unit": ["motor", "siu"]})
 REFUSED = "restricted to groups"
@@ -116,10 +114,8 @@ def wait_for_version_2_or_a_stop(cluster, run):
     return wait_for("the delivery to end", has_settled)
 
 
-@pytest.mark.parametrize("way", ["stream", "refresh", "earlier"])
-def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request, monkeypatch):
-    if way == "earlier":
-        monkeypatch.setitem(baton.__kwdefaults__, "binary", request.getfixturevalue("earlier"))
+@pytest.mark.parametrize("way", ["stream", "refresh"])
+def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path):
     with Postgres() as database, delivering(database, tmp_path) as cluster:
         insider, outsider = people(cluster, tmp_path)
         for stream in "open/siu", "open/ticks":
@@ -132,12 +128,9 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         his = outsider.submit(workflow)
         insider.cluster.wait_for_status(his, "a delivery", lambda it: it["deliveries"][0]["version"] == 1)
         baton("down", "--dir", cluster.folder)
-        monkeypatch.undo()
         cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
         cluster.up()
         insider, _ = people(cluster, tmp_path)
-        if way == "earlier":
-            insider.cluster.command("resume", hers)
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
         insider.cluster.command("status", hers, "--follow")
         insider.batch(2, {"name": ["Joe"]}, "open/ticks")
@@ -146,46 +139,74 @@ def test_a_run_delivers_only_what_its_submitter_may_read(way, tmp_path, request,
         assert database.query("SELECT name FROM his") == [("Joe",)]
 
 
-BY_NAME = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-a-closed-run-went-on-delivering.md")
-
-
-@pytest.mark.parametrize("group", ["siu", pytest.param("audit", marks=BY_NAME)])
-def test_an_earlier_run_goes_on_delivering_under_the_restrictions_that_it_met(group, earlier, tmp_path, monkeypatch):
-    (restricted := tmp_path / "data/open/siu").mkdir(parents=True)
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    with Postgres() as database, delivering(database, tmp_path, "--restrict-data", f"{restricted}=siu") as cluster:
-        insider, _ = people(cluster, tmp_path)
-        insider.batch(1, {"name": ["Joe"]}, "open/siu")
-        run = insider.submit(reading("siu/{iteration}/", **table("hers")))
-        baton("down", "--dir", cluster.folder)
-        monkeypatch.undo()
-        cluster.options[cluster.options.index(f"{restricted}=siu")] = f"{restricted}={group}"
-        cluster.up()
-        insider.batch(2, {"name": ["Eve"]}, "open/siu")
-        assert (wait_for_version_2_or_a_stop(cluster, run)["version"] == 2) == (group == "siu")
-
-
 @pytest.mark.parametrize(("groups", "version"), [("siu,motor,audit", 2), ("motor", 1)])
-def test_an_earlier_run_stops_if_its_restriction_loses_a_group_after_the_upgrade(
-    groups, version, earlier, tmp_path, monkeypatch
-):
+def test_a_run_stops_delivering_if_its_restriction_loses_its_submitters_group(groups, version, tmp_path):
     (restricted := tmp_path / "data/open/siu").mkdir(parents=True)
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    first = f"{restricted}=siu,motor"
-    with Postgres() as database, delivering(database, tmp_path, "--restrict-data", first) as cluster:
+    with (
+        Postgres() as database,
+        delivering(database, tmp_path, "--restrict-data", f"{restricted}=siu,motor") as cluster,
+    ):
         insider, _ = people(cluster, tmp_path)
         insider.batch(1, {"name": ["Joe"]}, "open/siu")
         run = insider.submit(reading("siu/{iteration}/", **table("hers")))
         cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == 1)
         baton("down", "--dir", cluster.folder)
-        monkeypatch.undo()
-        cluster.up()
-        baton("down", "--dir", cluster.folder)
-        cluster.options[cluster.options.index(first)] = f"{restricted}={groups}"
+        cluster.options[-1] = f"{restricted}={groups}"
         cluster.up()
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
+        if version == 2:
+            cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == 2)
         wait_for_version_2_or_a_stop(cluster, run)
         assert database.query("SELECT max(_version) FROM hers") == [(version,)]
+
+
+@pytest.mark.parametrize("rights", [["--groups", "siu"], ["--admin"]], ids=["member", "admin"])
+def test_each_revocation_stops_the_delivery_of_restricted_rows_until_a_resume(rights, tmp_path):
+    (restricted := tmp_path / "data/siu").mkdir(parents=True)
+    with Postgres() as database, delivering(database, tmp_path, "--restrict-data", f"{restricted}=siu") as cluster:
+        ann = SmallRuns(cluster.analyst("ann", *rights), tmp_path)
+
+        def feed(version):
+            for stream in "siu", "open":
+                ann.batch(version, {"n": [version]}, stream)
+
+        def wait_for_delivery(run, version):
+            cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == version)
+
+        def has_settled(version):
+            [delivery] = cluster.status(closed)["deliveries"]
+            return delivery["version"] == version or REFUSED in (delivery["reason"] or "")
+
+        feed(1)
+        workflows = [reading(it + "/{iteration}/", **table(it)) | {"loop": {"iterations": 3}} for it in ("siu", "open")]
+        closed, unrestricted = map(ann.submit, workflows)
+        wait_for_delivery(closed, 1)
+        for version in 2, 3:
+            cluster.command("revoke", "ann")
+            feed(version)
+            wait_for_delivery(unrestricted, version)
+            cluster.wait_for_version(closed, version)
+            wait_for("a stop", lambda version=version: has_settled(version))
+            assert database.query("SELECT max(n) FROM siu") == [(version - 1,)]
+            assert cluster.analyst("ann").command("resume", closed, check=False).returncode == 1
+            cluster.analyst("ann", "--groups", "siu").command("resume", closed)
+            wait_for_delivery(closed, version)
+
+
+def test_nor_does_a_restore_let_a_revoked_persons_run_deliver(tmp_path):
+    (restricted := tmp_path / "data/siu").mkdir(parents=True)
+    options, nowhere = ("--restrict-data", f"{restricted}=siu"), "postgres://nobody@127.0.0.1:1/db"
+    with SecuredCluster(tmp_path, 2, *options, BATON_POSTGRES_CLAIMS=nowhere) as old:
+        ann, cy = [SmallRuns(old.analyst(name, "--groups", "siu"), tmp_path) for name in ("ann", "cy")]
+        ann.put("siu/a.parquet", ROWS)
+        runs = ann.finish(reading("siu/", **table("hers"))), cy.finish(reading("siu/", **table("his")))
+        old.command("revoke", "ann")
+        old.command("backup", "--to", tmp_path / "backup")
+    (tmp_path / "new").mkdir()
+    with Postgres() as database, delivering(database, tmp_path / "new", "--allow-data", old.data) as new:
+        new.command("restore", "--from", tmp_path / "backup")
+        new.command("allow-delivery")
+        assert [wait_for_version_2_or_a_stop(new, run)["version"] for run in runs] == [0, 2]
 
 
 def test_the_backlog_of_a_cancelled_run_waits_if_it_is_restricted_and_its_owner_is_revoked(tmp_path):
@@ -316,19 +337,15 @@ def test_a_lifted_restriction_opens_no_run_that_met_it_through_another(tmp_path)
         insider, _ = people(cluster, tmp_path)
         secret, plain = [insider.finish(reading(sink)) for sink in sinks]
         fork = insider.fork(secret, 1)
-        baton("down", "--dir", cluster.folder)
-        (other := cluster.data / "other").mkdir()
-        cluster.options[-1] = f"{other}=siu"
-        cluster.up()
+        cluster.command("lift", cluster.data / "open/siu")
+        later = insider.finish(reading(sinks[0])), insider.fork(fork, 1)
         _, outsider = people(cluster, tmp_path)
-        assert "Eve" in outsider.column(plain, "informant")
-        assert REFUSED in outsider.refusal("status", secret) and REFUSED in outsider.refusal("status", fork)
+        for run in plain, insider.fork(plain, 1), insider.finish(reading(sinks[1])):
+            assert "Eve" in outsider.column(run, "informant")
+        assert all(REFUSED in outsider.refusal("status", run) for run in (secret, fork, *later))
 
 
-TOO_MANY = pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-security-archived-partitions.md")
-
-
-@pytest.mark.parametrize("name", ["siu", pytest.param("day=99", marks=TOO_MANY)])
+@pytest.mark.parametrize("name", ["siu", "day=99"])
 def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(name, tmp_path):
     (restricted := tmp_path / "data/archive" / name).mkdir(parents=True)
     with SecuredCluster(tmp_path, 2, "--restrict-data", f"{restricted}=siu") as cluster:
@@ -338,11 +355,13 @@ def test_a_table_stays_open_whose_many_links_lead_beside_a_restricted_folder(nam
             link = outsider.root / f"t/day={day}"
             link.symlink_to(shutil.move(link, restricted.parent))
         run = outsider.finish(reading("t", "SELECT * FROM t WHERE day = 60"))
-        assert outsider.column(run, "n") == [60, 60]
+        fork, reader = outsider.fork(run, 1), outsider.finish(reading({"run": run, "table": "sinks/out"}))
+        assert [outsider.column(it, "n") for it in (run, fork, reader)] == [[60, 60], [60], [60, 60]]
         baton("down", "--dir", cluster.folder)
         cluster.options += ["--restrict-data", f"{restricted.parent}/day=7=siu"]
         cluster.up()
-        assert REFUSED in people(cluster, tmp_path)[1].refusal("status", run)
+        _, outsider = people(cluster, tmp_path)
+        assert all(REFUSED in outsider.refusal("status", it) for it in (run, fork, reader))
 
 
 @pytest.mark.parametrize(("linked", "rows"), [("t/_delta_log", 2), ("t", 0)], ids=["log", "empty"])
@@ -359,22 +378,3 @@ def test_a_run_is_restricted_with_the_place_of_its_tables_log(linked, rows, tmp_
         cluster.up()
         _, outsider = people(cluster, tmp_path)
         assert REFUSED in outsider.refusal("status", run)
-
-
-def test_no_restriction_binds_what_an_admin_submits_during_an_upgrade(earlier, tmp_path, monkeypatch):
-    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
-    with Postgres() as database, delivering(database, tmp_path) as cluster:
-        insider, outsider = people(cluster, tmp_path)
-        insider.batch(1, {"name": ["Joe"]}, "open/siu")
-        restart(cluster, 1, lambda command: [BATON, *command[1:]])
-        workflow = json.dumps(reading("open/siu/{iteration}/", **table("report")))
-        body = {"id": "run", "workflow": workflow, "data": str(cluster.data), "owner": "op"}
-        assert cluster.request("POST", "/v1/runs", cluster.token("op", "--admin"), body, worker=1).status == 200
-        monkeypatch.undo()
-        restart(cluster, 0, lambda command: [BATON, *command[1:], "--restrict-data", f"{cluster.data}/open/siu=siu"])
-        wait_for(
-            "the restriction",
-            lambda: cluster.request("GET", "/v1/runs/run", outsider.cluster.token, worker=1).status == 403,
-        )
-        insider.batch(2, {"name": ["Eve"]}, "open/siu")
-        assert wait_for_version_2_or_a_stop(cluster, "run")["version"] == 2

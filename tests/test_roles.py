@@ -25,6 +25,7 @@ ROUTES = {
     "GET /v1/addresses": (TOKEN, ""),
     "GET /v1/workers": (TOKEN, ""),
     "GET /v1/whoami": (TOKEN, ""),
+    "GET /v1/restrictions": (TOKEN, ""),
     "GET /v1/runs": (TOKEN, ""),
     "POST /v1/runs": (GROUP, ""),
     "POST /v1/sweeps": (GROUP, ""),
@@ -52,6 +53,7 @@ ROUTES = {
     "POST /v1/workers/{name}/forget": (ADMIN, ""),
     "GET /v1/tokens/scope": (ADMIN, "name=x"),
     "POST /v1/tokens/revoke": (ADMIN, ""),
+    "POST /v1/restrictions/lift": (ADMIN, ""),
     "GET /v1/backup": (ADMIN, ""),
     "GET /v1/backup/runs": (ADMIN, ""),
     "POST /v1/backup/runs/{id}/pin": (ADMIN, ""),
@@ -72,7 +74,8 @@ POINTLESS = ("/drain", "/forget", "/file", "POST /v1/restore", "/restore/runs", 
 def cluster(tmp_path):
     (tmp_path / "data/siu").mkdir(parents=True)
     logging = {"BATON_LOG": "info,baton_api=debug", "BATON_LOG_FORMAT": "json"}
-    with SecuredCluster(tmp_path, 2, "--restrict-data", f"{tmp_path}/data/siu=siu", **logging) as cluster:
+    options = "--restrict-data", f"{tmp_path}/data/siu=siu", "--restrict-postgres", "spare=siu"
+    with SecuredCluster(tmp_path, 2, *options, **logging) as cluster:
         yield cluster
 
 
@@ -98,6 +101,7 @@ def body(template, role, data):
         "/v1/sweeps": submission | {"values": {"p": [1]}},
         "/v1/runs/{id}/fork": new | {"version": 1},
         "/v1/runs/{id}/amend": new | {"table": "knob", "rows": {"json": [{"k": 1}]}},
+        "/v1/restrictions/lift": {"name": "spare"},
         "/v1/tokens/revoke": {"name": "x", "up_to_ms": 1},
     }.get(template)
 

@@ -14,3 +14,5 @@ the run could not be computed again, and backups failed.
 **Test.** `tests/faults/test_submissions_with_values.py::test_every_machine_gets_a_submission_with_partitions`.
 
 **Cost.** One more small call for each look at such a run.
+
+**Later.** Such a submission is no longer a file: [the catalog is encrypted whole](../encrypting-the-catalog.md). The test is now `test_any_survivors_have_a_submission_with_partitions`.

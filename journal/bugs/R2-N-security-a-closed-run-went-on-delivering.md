@@ -1,6 +1,6 @@
 # A run that was closed to its owner went on delivering to their database
 
-**State:** fixed, but for the case under Left.
+**State:** fixed.
 
 **Found by:** a second reading of the fix for S3.
 
@@ -23,3 +23,5 @@ In a run of an earlier release that holds for insiders and admins too, and for a
 **Left.** The review of this fix found that such a run goes on if a restriction that it has met gets other groups. That remains if they change
 before or with the upgrade, or the restore. a42355aa and ab9d6347 stored neither the token's groups nor the restriction's, so their folders are the same
 whether the groups change or not. Only stopping every such run at the upgrade would catch it. The control's case `audit` is a strict xfail.
+
+**Later.** What was left is closed: [such a run counts as having read anything](../lasting-restrictions.md#runs-of-a42355aa), and delivers only after a `resume`.

@@ -1,6 +1,6 @@
 # The manual did not say that a drain lifts a restriction
 
-**State:** fixed in the manual.
+**State:** fixed.
 
 **Found by:** the first independent check of the guards.
 
@@ -13,3 +13,5 @@
 **Test.** The first in `tests/test_cluster_rights.py` shows the rule.
 
 **Cost.** None.
+
+**Later.** Now [a restriction lasts until it is lifted](../lasting-restrictions.md) (`tests/test_lifting.py`).

@@ -1,6 +1,6 @@
 # A lifted restriction opened the runs that had met it indirectly
 
-**State:** fixed for runs that this release accepts.
+**State:** fixed.
 
 **Found by:** the fourth independent check of the operator's tools.
 
@@ -16,3 +16,5 @@ restriction dropped. An outsider then read both runs, which are to be only for a
 **Cost.** None. Earlier runs keep the names that they were stored with.
 
 **Left.** A run from before the restriction opens again when that is lifted, against P188. The test that names this file is expected to fail.
+
+**Later.** What was left is closed: [a restriction lasts until it is lifted](../lasting-restrictions.md), and then binds earlier runs (`tests/test_lifting.py`).

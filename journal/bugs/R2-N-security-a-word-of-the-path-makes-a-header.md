@@ -1,6 +1,6 @@
 # A CSV file's first row could still reach the catalog
 
-**State:** fixed for words of the path; open for other words of the workflow.
+**State:** fixed.
 
 **Found by** the review of [the fix for S11](R2-S11-values-of-rows-reach-the-catalog.md).
 
@@ -16,3 +16,5 @@
 
 **Attempts that failed.** To take every first row for values, or each that has a word which the workflow lacks. Nearly every submission with a CSV file is then a file.
 The simulator found stray ones after faults, probably of requests that were sent twice, which stay until their run is deleted.
+
+**Later.** The guess is gone: [the catalog is encrypted whole](../encrypting-the-catalog.md).

@@ -15,3 +15,5 @@ so they are read as different things (`submission/src/sources.rs`). That also ho
 **Test.** `tests/test_real_sources.py::test_no_restriction_binds_what_an_admin_submits_during_an_upgrade`.
 
 **Cost.** None.
+
+**Later.** Workers of those releases no longer join, so its test is gone.

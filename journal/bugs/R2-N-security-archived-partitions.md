@@ -1,6 +1,6 @@
 # Archived partitions close an open table
 
-**State:** fixed for folders named `column=value`.
+**State:** fixed.
 
 **Found by:** the review of the fixes for S2 and S4.
 
@@ -16,3 +16,5 @@ them by their common folder, which contains the restricted one.
 
 **Cost.** A run's record is bounded, so many links with other names, or beside a restricted partition of the same column, still close a table.
 A worker of an earlier release takes `day=` for one folder.
+
+**Later.** The submission keeps all the places that it knows of, and is asked whenever the record's merged ones would refuse a reader. Only those that later batches and refreshes add are still merged.

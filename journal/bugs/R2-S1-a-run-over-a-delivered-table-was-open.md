@@ -1,6 +1,6 @@
 # S1: a run over a delivered table was open to those who may not read that table
 
-**State:** fixed for runs that this release accepts.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -18,3 +18,5 @@ refresh adds it. A run whose table only comes to be written by runs [pauses](R2-
 
 **Cost.** Any later restriction closes such a run to those outside its groups. A run that a42355aa accepted keeps the sources that it was stored with,
 and so stays open until it is refreshed or deleted; an outsider's fork of it that keeps the input is refused.
+
+**Later.** For earlier runs, [such a run counts as having read anything](../lasting-restrictions.md#runs-of-a42355aa) (`tests/formats/test_earlier_rights.py`).

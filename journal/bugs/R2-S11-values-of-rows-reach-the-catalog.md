@@ -1,6 +1,6 @@
 # S11: values of rows reach the catalog (K21)
 
-**State:** fixed, and open for the cases under Left.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -28,3 +28,5 @@ of the rows may be estimated up to half too high.
 
 **Left.** Submissions of earlier releases stay where they are. A linked source, or the reason why a run waits, may have a path that names a partition:
 `test_nor_does_a_link` is expected to fail. A wait has no second, full message, so without the path nobody could find the file that holds the run up.
+
+**Later.** The guess and its files are gone, with what was left: [the catalog is encrypted whole](../encrypting-the-catalog.md).

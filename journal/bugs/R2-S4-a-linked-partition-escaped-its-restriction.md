@@ -1,6 +1,6 @@
 # S4: a table's linked partition escaped the restriction of its place
 
-**State:** fixed for tables that this release pins.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -15,3 +15,5 @@ outsider's new run got the partition's rows from the cache.
 
 **Cost.** One `lstat` for each file of such a table at submission, also for those that are then pruned; it was not timed. Runs that a42355aa accepted,
 and their forks, keep the places that it noted.
+
+**Later.** For earlier runs, [such a run counts as having read anything](../lasting-restrictions.md#runs-of-a42355aa) (`tests/formats/test_earlier_rights.py`).

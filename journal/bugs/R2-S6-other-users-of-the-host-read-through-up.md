@@ -1,6 +1,6 @@
 # S6: through `baton up`, other users of the host read its owner's files (K19)
 
-**State:** fixed for `baton run` and `baton up`, but for what is left below.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -23,3 +23,5 @@ socket before the node accepts it, as the kernel then names no user. The owner o
 cannot know whose cluster it means, and does not ask who listens. Each has a strict xfail in the same file.
 
 **Attempts that failed.** None was built. A secret in the cluster's folder would have to be given to browsers and to `curl`.
+
+**Later.** What was left is closed: an etcd member needs `--tls` or `--insecure`, and a client always asks who listens, unless it is given `--insecure`.

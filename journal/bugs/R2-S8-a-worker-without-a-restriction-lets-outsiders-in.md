@@ -1,6 +1,6 @@
 # S8: a worker without a restriction let outsiders in (K20)
 
-**State:** fixed for upgraded workers.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -20,3 +20,5 @@ worker's hold until it is forgotten; the log names it. A worker below feature le
 
 **Attempts that failed.** None was built. One list for the cluster would need a command to lift an entry. To turn away a worker whose options differ
 would rule out changing them one machine at a time.
+
+**Later.** Earlier workers no longer join, and [a restriction lasts until it is lifted](../lasting-restrictions.md).

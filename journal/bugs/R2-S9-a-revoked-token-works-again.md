@@ -1,6 +1,6 @@
 # S9: a revoked token worked again (K17, K18)
 
-**State:** fixed, but for the cases under Left.
+**State:** fixed.
 
 **Found by:** the round's opening check of security.
 
@@ -30,3 +30,5 @@ the catalog's disk was current, as nothing can show that.
 **Attempts that failed.** To count every disk without a note as lost ended all tokens when an upgrade from format 8 was killed half way;
 `test_an_upgrade_that_is_killed_half_way_keeps_everything` found that. A token that is made before the founding cannot be bound: no cluster can tell that it is the first.
 To end all tokens at every `forget` would lock a fleet out for one dead machine.
+
+**Later.** What was left is closed: a token of no cluster is always refused, and earlier workers no longer join.

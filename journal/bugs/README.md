@@ -796,19 +796,19 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [A gateway's maintenance page failed a run](R2-N-s3-a-maintenance-page-failed-a-run.md) | fixed |
 | [N: One 404 for a listing dropped a partition](R2-N-s3-one-404-dropped-a-partition.md) | fixed |
 | [A cancelled run delivered its backlog to someone who had left the group](R2-N-security-a-cancelled-run-delivered-its-backlog.md) | fixed |
-| [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed, but for the case under Left |
+| [A run that was closed to its owner went on delivering to their database](R2-N-security-a-closed-run-went-on-delivering.md) | fixed |
 | [A cluster on older disks could not revoke a token](R2-N-security-a-copy-could-not-revoke-a-token.md) | fixed |
-| [The manual did not say that a drain lifts a restriction](R2-N-security-a-drain-lifted-a-restriction.md) | fixed in the manual |
-| [A lifted restriction opened the runs that had met it indirectly](R2-N-security-a-lifted-restriction-opened-its-runs.md) | fixed for runs that this release accepts |
+| [The manual did not say that a drain lifts a restriction](R2-N-security-a-drain-lifted-a-restriction.md) | fixed |
+| [A lifted restriction opened the runs that had met it indirectly](R2-N-security-a-lifted-restriction-opened-its-runs.md) | fixed |
 | [A linked log, or an empty table, escaped a later restriction](R2-N-security-a-linked-log.md) | fixed |
 | [A refresh delivered restricted rows for an outsider](R2-N-security-a-refresh-delivered-restricted-rows.md) | fixed |
 | [An unrelated restriction closed a run without files](R2-N-security-a-run-without-files-read-its-root.md) | fixed |
 | [A second move of the catalog ended the tokens since the first](R2-N-security-a-second-move-ended-tokens.md) | fixed |
 | [A token that was made during an outage could not be revoked](R2-N-security-a-token-from-an-outage.md) | fixed |
-| [A CSV file's first row could still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | fixed for words of the path; open for other words of the workflow |
+| [A CSV file's first row could still reach the catalog](R2-N-security-a-word-of-the-path-makes-a-header.md) | fixed |
 | [An admin's run from a rolling upgrade stops delivering](R2-N-security-an-admins-run-is-bound-after-an-upgrade.md) | fixed |
 | [An insider's delivery stopped for good](R2-N-security-an-insiders-delivery-stopped.md) | fixed |
-| [Archived partitions close an open table](R2-N-security-archived-partitions.md) | fixed for folders named `column=value` |
+| [Archived partitions close an open table](R2-N-security-archived-partitions.md) | fixed |
 | [`baton up --etcd` needed a name that another user could have](R2-N-security-etcds-temporary-name.md) | fixed |
 | [`forget` with a recovery token could fail half way](R2-N-security-forget-failed-half-way.md) | fixed |
 | [The audit log's `input` lines were not counted](R2-N-security-input-lines-were-not-counted.md) | fixed |
@@ -861,20 +861,20 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Q7: seconds since 1970 times an interval lost a microsecond](R2-Q7-seconds-times-an-interval.md) | fixed |
 | [Q8: `FILTER` did not guard a second argument](R2-Q8-a-filters-second-argument.md) | fixed |
 | [Q9: an error in a dropped group's key failed every median](R2-Q9-an-error-in-a-medians-key.md) | fixed |
-| [S1: a run over a delivered table was open to those who may not read that table](R2-S1-a-run-over-a-delivered-table-was-open.md) | fixed for runs that this release accepts |
+| [S1: a run over a delivered table was open to those who may not read that table](R2-S1-a-run-over-a-delivered-table-was-open.md) | fixed |
 | [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
-| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed, and open for the cases under Left |
+| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed |
 | [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
 | [S13: `baton_progress`, as an input, listed restricted runs](R2-S13-baton-progress-listed-restricted-runs.md) | fixed |
 | [S14: the cache kept rows after their run and their input were deleted (K21)](R2-S14-the-cache-keeps-rows-of-deleted-runs.md) | fixed |
 | [S2: an outsider saw into a restricted Iceberg table](R2-S2-an-outsider-saw-into-a-restricted-iceberg-table.md) | fixed |
 | [S3: `refresh` went on copying a run that had become restricted](R2-S3-a-refresh-brought-restricted-rows.md) | fixed |
-| [S4: a table's linked partition escaped the restriction of its place](R2-S4-a-linked-partition-escaped-its-restriction.md) | fixed for tables that this release pins |
+| [S4: a table's linked partition escaped the restriction of its place](R2-S4-a-linked-partition-escaped-its-restriction.md) | fixed |
 | [S5: a fork escaped a later restriction of its parent](R2-S5-a-fork-escaped-a-later-restriction.md) | fixed |
-| [S6: through `baton up`, other users of the host read its owner's files (K19)](R2-S6-other-users-of-the-host-read-through-up.md) | fixed for `baton run` and `baton up`, but for what is left below |
+| [S6: through `baton up`, other users of the host read its owner's files (K19)](R2-S6-other-users-of-the-host-read-through-up.md) | fixed |
 | [S7: a connection for delivery read every table (K16)](R2-S7-a-connection-for-delivery-read-every-table.md) | fixed |
-| [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed for upgraded workers |
-| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed, but for the cases under Left |
+| [S8: a worker without a restriction let outsiders in (K20)](R2-S8-a-worker-without-a-restriction-lets-outsiders-in.md) | fixed |
+| [S9: a revoked token worked again (K17, K18)](R2-S9-a-revoked-token-works-again.md) | fixed |
 | [U1: Python dropped columns of the tables that it was given](R2-U1-python-dropped-columns.md) | fixed |
 | [U2: Given state was cast to other values](R2-U2-given-state-was-cast-to-other-values.md) | fixed |
 | [U3: `why --not` denied a claim whose id is bytes](R2-U3-why-not-denied-a-key-of-bytes.md) | fixed |

@@ -152,7 +152,7 @@ class Fleet(Client):
 
     def protection(self, node):
         """The options that say whom a node lets in. A network namespace's addresses are not loopback."""
-        return ["--insecure"] if self.network.enter() else []
+        return ["--insecure"] if self.network.enter() or node in self.members else []
 
     def credentials(self):
         """The variables that a client needs."""

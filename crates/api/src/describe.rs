@@ -19,13 +19,14 @@ use percent_encoding::percent_decode_str;
 use crate::audit::{Details, Event, Kind};
 
 /// The routes that show no rows and no state. Any other read counts as one of results, and so does a new route's.
-const POLLED: [&str; 8] = [
+const POLLED: [&str; 9] = [
     "/metrics",
     "/metrics/cluster",
     "/v1/runs",
     "/v1/runs/{id}",
     "/v1/runs/{id}/role",
     "/v1/addresses",
+    "/v1/restrictions",
     "/v1/whoami",
     "/v1/workers",
 ];

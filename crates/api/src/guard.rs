@@ -14,10 +14,7 @@ use axum::{
 };
 use baton_frontend::Worker;
 use baton_host::Slot;
-use baton_protocol::{
-    access::{Clearance, Restrictions},
-    view::Refusal,
-};
+use baton_protocol::{access::Clearance, restrictions::Restrictions, view::Refusal};
 use baton_security::{Bearer, Credentials, ISSUER, Recovery, now_ms};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -87,9 +84,8 @@ impl Caller {
 }
 
 impl Guard {
-    /// Keeps to the revocations that `worker` knows of, to these `restrictions`, and to those of the other workers.
+    /// Keeps to the revocations that `worker` knows of, and to the cluster's restrictions, to which it adds these.
     pub async fn start(credentials: Arc<Credentials>, restrictions: Restrictions, worker: Worker) -> Arc<Self> {
-        worker.guard_links_into(&restrictions);
         let (restricted, revoked) =
             (Restricted::new(worker.clone(), restrictions), Revoked::load(worker.clone()).await);
         let guard = Arc::new(Self { credentials, revoked, restricted, fresh_at: Mutex::default() });
@@ -101,8 +97,8 @@ impl Guard {
     async fn keep_in_step(self: Arc<Self>, worker: Worker) {
         while timeout(STALE_AFTER, worker.ready()).await.is_err() && self.refresh().await.is_err() {}
         loop {
-            let (declared, refreshed) = tokio::join!(self.restricted.declare(), self.refresh());
-            sleep(if declared.and(refreshed).is_ok() { IDLE_GAP } else { STALE_AFTER }).await;
+            let (imposed, refreshed) = tokio::join!(self.restricted.impose(), self.refresh());
+            sleep(if imposed.and(refreshed).is_ok() { IDLE_GAP } else { STALE_AFTER }).await;
         }
     }
 
@@ -114,7 +110,7 @@ impl Guard {
 
     async fn refresh_if_stale(&self) -> Result<(), Refusal> {
         let is_fresh = self.fresh_at.lock().is_some_and(|at| at.elapsed() < STALE_AFTER);
-        if is_fresh && !self.restricted.is_in_flux() { Ok(()) } else { self.refresh().await }
+        if is_fresh { Ok(()) } else { self.refresh().await }
     }
 
     /// For a token that was made after a revocation that this worker has not heard of.
@@ -178,7 +174,7 @@ impl Guard {
         }
         if kind == Kind::Change {
             self.allow_change(bearer, route).await?;
-            let response = run(self.restricted.in_force()).await;
+            let response = run(self.restricted.known()).await;
             // These answers tell nothing of any run, and admins may revoke their own tokens.
             if response.status() != StatusCode::SERVICE_UNAVAILABLE && ![FORGET, REVOKE].contains(&route) {
                 // A change that has been made is not refused for want of a fresh list.
@@ -187,14 +183,18 @@ impl Guard {
             }
             return Ok(response);
         } else if bearer.name == ISSUER {
-            return Ok(run(self.restricted.in_force()).await);
+            return Ok(run(self.restricted.known()).await);
         }
         loop {
-            let restrictions = self.restricted.in_force();
+            let restrictions = self.restricted.known();
             let canvass = async { self.revoked.canvass().await && (bearer.admin || self.restricted.has_read()) };
             let answer = with_fresh_list(run(restrictions.clone()), || self.refresh_if_stale(), canvass).await;
+            // The run may have been submitted after a lift, or a change of groups, that this worker has not heard of.
+            if answer.as_ref().is_ok_and(|response| response.status() == StatusCode::FORBIDDEN) {
+                let _ = self.restricted.refresh().await;
+            }
             self.revoked.check(bearer)?;
-            if bearer.admin || restrictions == self.restricted.in_force() {
+            if bearer.admin || restrictions == self.restricted.known() {
                 return answer;
             }
         }

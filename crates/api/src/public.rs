@@ -30,7 +30,7 @@ async fn ready(worker: &Worker, guard: Option<&Guard>) -> Answer<Json<Value>> {
     let ready = async {
         worker.ready().await;
         if let Some(guard) = guard {
-            guard.restricted.until_declared().await;
+            guard.restricted.until_imposed().await;
         }
     };
     tokio::time::timeout(Duration::from_secs(5), ready).await.map_err(|_| Refusal::Unavailable(NOT_READY.into()))?;

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use baton_frontend::Worker;
 use baton_protocol::{
-    access::{EVERYONE, Revocations, revocation_moment, revocation_number, term_mark},
+    access::{EVERYONE, Revocations, last_revocation, revocation_moment, revocation_number, term_mark},
     view::{Refusal, Revoke},
 };
 use baton_security::{Bearer, Recovery, Scope, is_valid_name, now_ms};
@@ -37,28 +37,26 @@ impl Revoked {
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<(), Refusal> {
+        let Some(scope) = &bearer.scope else { return refuse("was made for no cluster") };
         let was_complete = self.was_complete.get().is_some();
         let mark = self.list.lock().get(EVERYONE).copied().map(revocation_moment);
-        let is_spared = |scope: &Scope| mark.is_some() && scope.term.map(term_mark) == mark;
+        let is_spared = mark.is_some() && scope.term.map(term_mark) == mark;
         // A worker that does not know its cluster yet has no fresh list either, and so answers nothing.
-        let is_foreign = |scope: &Scope| {
-            if scope.cluster.is_empty() {
-                return was_complete && !is_spared(scope);
-            }
+        let is_foreign = if scope.cluster.is_empty() {
+            was_complete && !is_spared
+        } else {
             self.worker.identity().is_ok_and(|own| own != scope.cluster)
                 || scope.copy.as_ref().zip(self.copies.get()).is_some_and(|(copy, known)| !known.contains(copy))
         };
-        if bearer.scope.as_ref().is_some_and(is_foreign) {
-            return refuse("was made for another cluster");
-        }
         let is_revoked_for = |name: &str| self.list.lock().get(name).is_some_and(|&last| bearer.is_revoked_by(last));
-        match &bearer.scope {
-            None if is_revoked_for(EVERYONE) => refuse("was made for no cluster"),
-            _ if is_revoked_for(&bearer.name) => refuse("has been revoked"),
-            Some(scope) if is_revoked_for(EVERYONE) && !is_spared(scope) => {
-                refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
-            }
-            _ => Ok(()),
+        if is_foreign {
+            refuse("was made for another cluster")
+        } else if is_revoked_for(&bearer.name) {
+            refuse("has been revoked")
+        } else if is_revoked_for(EVERYONE) && !is_spared {
+            refuse("has been revoked with all others, as the cluster has lost the disks that knew which ones count")
+        } else {
+            Ok(())
         }
     }
 
@@ -66,7 +64,7 @@ impl Revoked {
     /// Its numbers may then be lower than the token's, so that nothing here could revoke that.
     pub fn check_history(&self, bearer: &Bearer) -> Result<(), Refusal> {
         match &bearer.scope {
-            Some(scope) if scope.revocation > last_for(&bearer.name, &self.list.lock()) => {
+            Some(scope) if scope.revocation > last_revocation(&self.list.lock(), &bearer.name) => {
                 refuse("is newer than the disks that this cluster was started from")
             }
             _ => Ok(()),
@@ -94,7 +92,7 @@ impl Revoked {
     }
 
     fn known_scope(&self, name: &str, more: &Revocations) -> Result<Scope, Refusal> {
-        let revocation = last_for(name, &self.list.lock()).max(last_for(name, more));
+        let revocation = last_revocation(&self.list.lock(), name).max(last_revocation(more, name));
         let copy = self.copies.get().and_then(|copies| copies.last().cloned());
         Ok(Scope { cluster: self.worker.identity()?, revocation, copy, term: None })
     }
@@ -161,10 +159,6 @@ impl Revoked {
             *copied = up_to_ms.max(*copied);
         }
     }
-}
-
-fn last_for(name: &str, list: &Revocations) -> u64 {
-    list.get(name).max(list.get(EVERYONE)).copied().unwrap_or(0)
 }
 
 fn refuse(why: &str) -> Result<(), Refusal> {

@@ -23,6 +23,7 @@ use baton_protocol::{
     listing::RunQuery,
     orders::{CommandId, Quote},
     provenance::{CutList, FileList, Provenance},
+    restrictions::{Lift, Restrictions},
     view::{COPY_HEADER, Control, Page, Read, Refusal, Revoke, Role, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
 use baton_security::{ISSUER, Scope, now_ms};
@@ -94,6 +95,8 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/workers/{name}/forget", post(forget))
         .route("/v1/whoami", get(whoami).layer(without_catalog))
+        .route("/v1/restrictions", get(restrictions))
+        .route("/v1/restrictions/lift", post(lift))
         .route("/v1/tokens/scope", get(scope).with_state(guard.clone()))
         .route("/v1/tokens/revoke", post(revoke).with_state(guard))
         .merge(crate::experiments::routes())
@@ -281,6 +284,21 @@ async fn revoke(
 ) -> Answer<Json<()>> {
     caller.must_be_admin("revoke tokens")?;
     Ok(Json(guard.ok_or_else(not_secured)?.revoked.add(body?.0).await?))
+}
+
+async fn restrictions(Extension(worker): Extension<Worker>) -> Answer<Json<Restrictions>> {
+    Ok(Json(worker.shown_restrictions().await?))
+}
+
+async fn lift(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Lift>, JsonRejection>,
+) -> Answer<Json<Restrictions>> {
+    caller.must_be_admin("lift a restriction")?;
+    let (by, Lift { name }) = (caller.name().ok_or_else(not_secured)?, body?.0);
+    tracing::info!(target: crate::AUDIT_TARGET, by, name, "lifting a restriction");
+    Ok(Json(worker.lift(&name).await?))
 }
 
 #[derive(Deserialize)]

@@ -118,8 +118,10 @@ impl Copier<'_> {
             }
             next_after = page.next_after;
         }
+        // These come last, so that no run is newer than the restrictions and revocations that bind it.
+        let ClusterFacts { revoked, restrictions, .. } = self.client.cluster_facts().await?;
         Ok(Contents {
-            facts: ClusterFacts { descent: None, ..facts.clone() },
+            facts: ClusterFacts { cluster: facts.cluster.clone(), revoked, restrictions, descent: None },
             runs: copied_runs,
             left_out,
             uids: Some(uids),

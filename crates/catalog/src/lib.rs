@@ -5,23 +5,30 @@
 
 mod checked;
 mod embedded;
+mod encrypted;
 mod era;
 mod etcd;
 mod http;
 mod interface;
+mod keyring;
 mod launcher;
 mod watch;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Context;
 use baton_security::{Credentials, Files};
 use checked::Checked;
+use encrypted::Encrypted;
 pub use era::Era;
 pub use interface::{
     Catalog, Change, Condition, Entry, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Range, Revision, Unavailable, Write,
     transact_on,
 };
+use keyring::Keyring;
 pub use watch::Watch;
 
 /// A catalog's address is not understood.
@@ -32,12 +39,32 @@ pub struct BadSpec(pub String);
 /// A client of the catalog at `embedded://host:port` or `etcd://host:port,host:port,...`. It dials when it is used.
 /// With `credentials` it speaks mutual TLS.
 pub fn connect(spec: &str, credentials: Option<&Credentials>) -> Result<Arc<dyn Catalog>, BadSpec> {
+    connect_with(spec, credentials, None)
+}
+
+/// The same for the worker whose folder is `dir`. With `credentials` it encrypts what it writes. Call it within the runtime.
+pub fn connect_worker(spec: &str, credentials: Option<&Credentials>, dir: &Path) -> Result<Arc<dyn Catalog>, BadSpec> {
+    let ring = Keyring::open(dir, credentials.map(Credentials::cipher));
+    connect_with(spec, credentials, Some(ring).filter(|ring| !ring.is_empty()))
+}
+
+fn connect_with(
+    spec: &str,
+    credentials: Option<&Credentials>,
+    ring: Option<Keyring>,
+) -> Result<Arc<dyn Catalog>, BadSpec> {
+    fn wrap(client: impl Catalog + 'static, ring: Option<Keyring>) -> Arc<dyn Catalog> {
+        match ring {
+            Some(ring) => Checked::wrap(Encrypted::new(client, ring)),
+            None => Checked::wrap(client),
+        }
+    }
     let (kind, addresses) = spec.split_once("://").ok_or_else(|| BadSpec(spec.into()))?;
     let addresses: Option<Vec<_>> = addresses.split(',').map(|address| http::Address::parse(address.trim())).collect();
     let http = http::Http::new(credentials);
     match (kind, addresses.as_deref()) {
-        ("embedded", Some([address])) => Ok(Checked::wrap(embedded::Client::new(http, address.clone()))),
-        ("etcd", Some(addresses)) => Ok(Checked::wrap(etcd::Client::new(&http, addresses))),
+        ("embedded", Some([address])) => Ok(wrap(embedded::Client::new(http, address.clone()), ring)),
+        ("etcd", Some(addresses)) => Ok(wrap(etcd::Client::new(&http, addresses), ring)),
         _ => Err(BadSpec(spec.into())),
     }
 }

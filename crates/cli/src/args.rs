@@ -10,7 +10,7 @@ use baton_protocol::{
     view::Submit,
 };
 
-use crate::config;
+use crate::{config, exposure::Insecure};
 
 /// How long a command that does not follow a run tries to get an answer.
 pub const DEFAULT_TIMEOUT_S: u64 = 15;
@@ -23,17 +23,19 @@ pub struct ClusterArgs {
     /// Give up when the cluster has been unavailable for this long; --follow never gives up
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
     pub timeout: u64,
+    #[command(flatten)]
+    insecure: Insecure,
 }
 
 impl ClusterArgs {
     pub fn client(&self) -> Result<Client> {
-        connect(&self.cluster, self.timeout)
+        connect(&self.cluster, self.timeout, &self.insecure)
     }
 }
 
 /// A client with the configured certificate authority and token.
-pub fn connect(cluster: &str, timeout_s: u64) -> Result<Client> {
-    Ok(Client::new(cluster, config::get().identity(), Duration::from_secs(timeout_s))?)
+pub fn connect(cluster: &str, timeout_s: u64, insecure: &Insecure) -> Result<Client> {
+    Ok(Client::new(cluster, config::get().identity(insecure.is_given()), Duration::from_secs(timeout_s))?)
 }
 
 #[derive(clap::Args)]

@@ -254,8 +254,8 @@ impl Config {
         Ok(Self { postgres: postgres.collect(), ..Self::from_arg_matches(&matches)? })
     }
 
-    pub fn identity(&self) -> Identity {
-        Identity { authority: self.ca.clone(), token: self.token.clone() }
+    pub fn identity(&self, is_insecure: bool) -> Identity {
+        Identity { authority: self.ca.clone(), token: self.token.clone(), is_insecure }
     }
 
     pub fn owner(&self) -> String {

@@ -1,6 +1,9 @@
 //! What a worker's process does about its own crash, and about that of the process before it.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::Result;
 use baton_host::crash::Note;
@@ -24,10 +27,10 @@ pub fn describe(note: &Note, config: &Config) -> Crash {
 }
 
 /// Writes a crash to the catalog at `spec`.
-pub fn report(crash: &Crash, spec: &str, credentials: Option<&Credentials>) -> Result<()> {
+pub fn report(crash: &Crash, spec: &str, credentials: Option<&Credentials>, dir: &Path) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let catalog = baton_catalog::connect(spec, credentials)?;
+        let catalog = baton_catalog::connect_worker(spec, credentials, dir)?;
         Ok(tokio::time::timeout(REPORT_TIMEOUT, baton_node::report_crash(&*catalog, crash)).await??)
     })
 }

@@ -28,7 +28,8 @@ pub struct Insecure {
     // Off by default. It lets a fleet do without certificates and tokens, and spares what `--tls` costs. It is off as
     // anyone on the network could then read the claims. Turn it on only on a network that you trust wholly, as for a
     // test. It has no journal entry of its own: journal/security.md has what it spares.
-    /// Let in other users, and listen beyond loopback, without authentication: anyone can read and change everything
+    /// Let in other users, and listen beyond loopback, without authentication: anyone can read and change everything.
+    /// A client then trusts another user's node on this host
     #[arg(long, env = "BATON_INSECURE", value_name = "BOOLEAN", value_parser = parse_insecure)]
     #[arg(num_args = 0, default_missing_value = "true")]
     pub insecure: Option<bool>,
@@ -79,13 +80,17 @@ impl Exposure {
         self.tls.as_deref()
     }
 
+    pub fn is_insecure(&self) -> bool {
+        self.insecure.is_given()
+    }
+
     /// The credentials of a node that listens at `listen` and is dialled as `address`, unless it may do without.
     /// It is then only for its own user, unless it is `--insecure`.
     pub fn credentials(&self, listen: &str, address: &str) -> Result<Option<Arc<Credentials>>> {
         let Some(dir) = &self.tls else {
             if self.insecure.is_exposed(listen, "--tls with a folder from `baton certs`")? {
                 tracing::warn!("anyone who can reach {listen} can read and change all that this node can");
-            } else if self.insecure.insecure != Some(true) {
+            } else if !self.is_insecure() {
                 baton_host::owner::keep_to_owner();
             }
             return Ok(None);
@@ -97,11 +102,15 @@ impl Exposure {
 }
 
 impl Insecure {
+    pub fn is_given(&self) -> bool {
+        self.insecure == Some(true)
+    }
+
     /// Whether other machines can reach a node without authentication at `listen`, which is an error unless allowed.
     pub fn is_exposed(&self, listen: &str, remedy: &str) -> Result<bool> {
         let mut addresses = listen.to_socket_addrs().with_context(|| format!("cannot listen on {listen}"))?;
         let is_exposed = addresses.any(|address| !address.ip().to_canonical().is_loopback());
-        if is_exposed && self.insecure != Some(true) {
+        if is_exposed && !self.is_given() {
             bail!(
                 "{listen} is beyond loopback, where anyone could run workflows and read claims; give {remedy}, or on a \
                  network that you trust wholly, --insecure"

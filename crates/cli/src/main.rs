@@ -115,6 +115,8 @@ enum Command {
     Token(trust::TokenArgs),
     /// Revoke every token that has been made for someone
     Revoke(trust::RevokeArgs),
+    /// Open restricted data, or a connection, to the runs that are submitted from now on
+    Lift(commands::lift::Args),
     /// Run one worker of a fleet
     Worker(Box<node::WorkerArgs>),
     /// Run a fleet's catalog, or one etcd member of it
@@ -195,6 +197,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Certs(args) => trust::certs(args, format),
         Command::Token(args) => block_on(trust::token(args, format)),
         Command::Revoke(args) => block_on(trust::revoke(args, format)),
+        Command::Lift(args) => block_on(commands::lift::lift(args, format)),
         Command::Worker(args) => node::worker(*args),
         Command::Catalog(args) => node::catalog(args),
         Command::Completions(args) => describe::completions(args, Cli::command()),

@@ -93,7 +93,7 @@ pub struct CatalogArgs {
     /// Where workers connect. An etcd member also takes the next two ports, for its peers
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7410")]
     listen: String,
-    /// Every etcd member's --listen, this one's too. Left out, this is the embedded catalog
+    /// Every etcd member's --listen, this one's too. It needs --tls or --insecure. Left out, this is the embedded catalog
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     members: Vec<String>,
     // Off by default. It spares each request the hop through the relay that otherwise keeps web pages out, a gain that
@@ -121,6 +121,10 @@ pub fn catalog(args: CatalogArgs) -> Result<()> {
     let listener = parent.attach()?;
     logging.start(None);
     let credentials = exposure.credentials(&listen, &dialled_as(&listen))?;
+    ensure!(
+        members.is_empty() || credentials.is_some() || peer_tls.is_some() || exposure.is_insecure(),
+        "etcd cannot keep out this host's other users; give --tls with a folder from `baton certs`, or --insecure"
+    );
     stamp::check_format(&dir)?;
     if !members.is_empty() {
         stamp::check_etcd_scheme(&dir, credentials.is_some())?;
@@ -173,9 +177,9 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let credentials = args.exposure.credentials(&args.listen, &config.address)?;
         let connections = config::get().connections(credentials.is_some())?;
         config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
-        let catalog = baton_catalog::connect(&args.catalog, credentials.as_deref())?;
         let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
+        let catalog = baton_catalog::connect_worker(&args.catalog, credentials.as_deref(), &args.dir)?;
         config.last_crash = Note::read(&args.dir).map(|note| crash::describe(&note, &config));
         if let Err(error) = leave_notes(&args.dir, config.memory_bytes, &format!("--report-crash={bound}")) {
             tracing::warn!(%error, "this worker cannot record its crashes, so no run will be blamed for them");
@@ -203,12 +207,11 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         {
             tokio::spawn(worker.clone().check_ahead(request));
         }
-        let delivering = worker.for_delivery(&restrictions);
         let guard = match credentials {
             Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),
             None => None,
         };
-        baton_delivery::start(&delivering, &catalog, connections);
+        baton_delivery::start(&worker, &catalog, connections);
         let mut terminate = signal(SignalKind::terminate())?;
         let stop = async {
             terminate.recv().await;
@@ -238,10 +241,9 @@ fn report_crash(args: &WorkerArgs, bound: SocketAddr) -> ! {
     args.logging.start(None);
     let Some(note) = Note::read(&args.dir) else { std::process::abort() };
     let config = configure(args, bound, false);
-    let reported = args
-        .exposure
-        .credentials(&args.listen, &config.address)
-        .and_then(|credentials| crash::report(&crash::describe(&note, &config), &args.catalog, credentials.as_deref()));
+    let reported = args.exposure.credentials(&args.listen, &config.address).and_then(|credentials| {
+        crash::report(&crash::describe(&note, &config), &args.catalog, credentials.as_deref(), &args.dir)
+    });
     let unreported = reported.err().map(|error| error.to_string());
     tracing::error!(cause = note.cause(), unreported, "this worker has crashed in a run's work");
     die_by(note.signal)

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use baton_connectors::AllowedRoots;
 use baton_protocol::{
-    access::{Restriction, Restrictions},
     delivery::is_valid_connection,
+    restrictions::{Restriction, Restrictions},
 };
 use baton_security::is_valid_name;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ pub struct Restrict {
     // measured. They are off as only the operator knows the groups. Turn them on where not every analyst may see all
     // the data. See journal/access.md.
     /// Only tokens of these groups may read what is below this folder or prefix, and the runs that read it. Give it once
-    /// for each
+    /// for each. It holds until `baton lift`
     #[arg(long, value_name = "ROOT=GROUP,...")]
     restrict_data: Vec<String>,
     /// Only tokens of these groups may use this connection, to PostgreSQL or an Iceberg catalog. Give it once for each
@@ -38,12 +38,15 @@ impl Restrict {
         for option in &self.restrict_data {
             let (root, groups) = parse(option).context("check --restrict-data")?;
             let (name, real_name) = roots.locate(root).context("check --restrict-data")?;
-            add(&mut restrictions.data, Restriction { name, real_name, groups })?;
+            add(&mut restrictions.data, Restriction { name, real_name, groups, lifted_at_ms: None })?;
         }
         for option in &self.restrict_postgres {
             let (name, groups) = parse(option).context("check --restrict-postgres")?;
             ensure!(is_valid_connection(name), "--restrict-postgres takes a connection's name, in lower case");
-            add(&mut restrictions.connections, Restriction { name: name.into(), real_name: name.into(), groups })?;
+            add(
+                &mut restrictions.connections,
+                Restriction { name: name.into(), real_name: name.into(), groups, lifted_at_ms: None },
+            )?;
         }
         Ok(restrictions)
     }
@@ -62,6 +65,14 @@ impl Restrict {
         let options =
             |all: &[Restriction]| all.iter().map(|it| format!("{}={}", it.name, it.groups.join(","))).collect();
         Self { restrict_data: options(&restrictions.data), restrict_postgres: options(&restrictions.connections) }
+    }
+
+    /// Leaves out the options that give these.
+    pub fn remove(&mut self, restrictions: &Restrictions) {
+        let stays =
+            |option: &String| !parse(option).is_ok_and(|(name, _)| restrictions.iter().any(|it| it.goes_by(name)));
+        self.restrict_data.retain(stays);
+        self.restrict_postgres.retain(stays);
     }
 
     /// For a worker's command line.

@@ -16,6 +16,8 @@ pub struct Identity {
     pub authority: Option<PathBuf>,
     /// A token that this authority made.
     pub token: Option<String>,
+    /// Without TLS, whether a node on this host may be another user's.
+    pub is_insecure: bool,
 }
 
 /// With the default, a client speaks plain HTTP. A token is only ever sent over TLS.
@@ -42,10 +44,12 @@ impl Access {
     }
 
     /// For workers that were listed by hand.
-    pub(crate) fn of(Identity { authority, token }: Identity) -> Result<Self, Error> {
+    pub(crate) fn of(Identity { authority, token, is_insecure }: Identity) -> Result<Self, Error> {
         if authority.is_none() && token.is_some() {
             let why = "a token is sent only over TLS; set BATON_CA to the fleet's ca.pem, or unset BATON_TOKEN";
             return Err(Error::Access(why.into()));
+        } else if authority.is_none() && !is_insecure {
+            return Ok(Self::owned_by(baton_host::owner::own_user()));
         }
         Self::listed(authority, token, None)
     }

@@ -7,6 +7,7 @@ use baton_protocol::{
     explanation::Explanation,
     orders::CommandId,
     provenance::{CutList, FileList, Provenance},
+    restrictions::{Lift, Restrictions},
     review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
 };
@@ -232,6 +233,17 @@ impl Client {
     pub async fn revoke(&self, name: &str, up_to_ms: u64) -> Result<(), Error> {
         let json = Some(serde_json::json!(Revoke { name: name.into(), up_to_ms }));
         self.call(Request { json, ..Request::new(Method::POST, &["v1", "tokens", "revoke"]) }).await
+    }
+
+    /// The restrictions whose groups this client is in, in force or lifted. An admin gets all.
+    pub async fn restrictions(&self) -> Result<Restrictions, Error> {
+        self.call_hedged(Request::new(Method::GET, &["v1", "restrictions"])).await
+    }
+
+    /// Lifts the restrictions that go by this name, and gives them.
+    pub async fn lift(&self, name: &str) -> Result<Restrictions, Error> {
+        let json = Some(serde_json::json!(Lift { name: name.into() }));
+        self.call(Request { json, ..Request::new(Method::POST, &["v1", "restrictions", "lift"]) }).await
     }
 
     /// One attempt to read a page, after `failures` others in a row.

@@ -67,7 +67,7 @@ impl Nodes {
     pub fn access(&self, identity: Identity) -> Result<Access, Error> {
         let Some(file) = &self.file else { return Access::of(identity) };
         let ClusterFile { ca, token_file, insecure, nodes } = read(file)?;
-        if ca.is_none() && insecure == Some(false) {
+        if ca.is_none() && insecure != Some(true) && !identity.is_insecure {
             // Root may have written the file, or have added a worker.
             let paths = nodes.iter().map(|node| &node.dir);
             let mut owners = [file].into_iter().chain(paths).filter_map(|path| Some(path.metadata().ok()?.uid()));

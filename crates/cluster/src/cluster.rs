@@ -75,7 +75,7 @@ impl Cluster {
             has_joined,
             feature_level,
             revoked,
-            declared: Default::default(),
+            own_restrictions: Default::default(),
             whereabouts: Default::default(),
             pin_sightings: Default::default(),
         });

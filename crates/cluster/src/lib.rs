@@ -81,6 +81,7 @@ pub use crate::{
     },
     orphans::LONGEST_SUBMISSION,
     registry::{Entry, Registry, SentEntry},
+    restrictions::Waiver,
     roll_call::RollCall,
     room::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES},
     seen::Seen,
@@ -101,6 +102,5 @@ impl Cluster {
         host.spawn(rescue::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(repair::run(self.clone()));
-        host.spawn(submissions::repair_at_start(self.clone()));
     }
 }

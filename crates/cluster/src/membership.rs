@@ -12,7 +12,7 @@ use crate::{
     mirrors::{enrolment, follow::Follower},
     registry::Registry,
     rescue,
-    restrictions::Declared,
+    restrictions::Own,
     site::Whereabouts,
 };
 
@@ -23,7 +23,7 @@ pub struct Membership {
     pub(crate) has_joined: Arc<Shared<bool>>,
     pub(crate) feature_level: AtomicU16,
     pub(crate) revoked: Mutex<Revocations>,
-    pub(crate) declared: Mutex<Declared>,
+    pub(crate) own_restrictions: Mutex<Own>,
     pub(crate) whereabouts: Whereabouts,
     pub(crate) pin_sightings: Sightings,
 }

@@ -223,11 +223,6 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
             }
         }
     }
-    let has_submission =
-        |record: &Arc<RunRecord>| record.run == *run && files.contains(&record.large_submission_file());
-    if let Some(record) = registry.seen.confirmed(id).filter(has_submission) {
-        cluster.submissions.keep_everywhere(&record, is_wanted.clone()).await;
-    }
     has_too_few || is_wanted.peek().is_some()
 }
 

@@ -127,6 +127,7 @@ async fn rescue(cluster: &Cluster, old: &mut Files, overlooked: Position) -> Res
         tracing::warn!("this worker has what the catalog had lost; putting it back");
         let mut copy = Changes::new();
         local.replay(own, |changes| copy.extend(changes)).await?;
+        registry.rescue_restrictions(&copy).await?;
         for (key, value) in copy.iter().filter(|(key, _)| key.starts_with(RUNS)) {
             if let Some(Ok(lost)) = value.as_ref().map(|value| parse::<RunRecord>(key, value)) {
                 let submission = copy.get(&submission_key(lost.facts.submission)).cloned().flatten();
@@ -287,6 +288,7 @@ mod tests {
         let (iterations, submitted_at_ms) = (9, at_ms);
         let facts = Facts {
             timetable: None,
+            revocation: None,
             name,
             owner,
             iterations,

@@ -1,105 +1,141 @@
-//! The restrictions that hold in the cluster: all that any member was last started with.
-//!
-//! Each worker declares its own under its name. So one that lacks a restriction opens nothing, and one is lifted once every
-//! worker that had it has started without it, or is gone.
+//! The cluster's restrictions, which are one mirrored key. A worker adds those of its options as it starts, and only an admin
+//! lifts one. Each worker's options are noted too, as other groups take the place of those that no member names any more.
 
-use std::sync::Arc;
-
-use baton_catalog::{Revision, Unavailable, Write};
-use baton_protocol::{access::Restrictions, record::RunRecord};
+use baton_catalog::{Revision, Unavailable};
+use baton_protocol::{
+    record::RunRecord,
+    restrictions::{Restriction, Restrictions},
+};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     membership::Membership,
-    mirrors::layout::{FIRST_RESTRICTIONS, RESTRICTIONS, RESTRICTIONS_CHANGED, WAIVED},
+    mirrors::layout::{Changes, DECLARED, RESTRICTIONS, WAIVED},
     registry::{Registry, parse},
     restoration::to_json,
 };
 
-/// Only the restrictions at the time of an upgrade matter in [`FIRST_RESTRICTIONS`], and those come first.
-const MOST_FIRST_BYTES: usize = 256 << 10;
-
-/// Each worker's, as of a revision of [`RESTRICTIONS_CHANGED`].
+/// The restrictions that this process was started with.
 #[derive(Clone, Default)]
-pub(crate) struct Declared {
-    revision: Option<Revision>,
-    by_worker: Arc<[(String, Restrictions)]>,
+pub(crate) struct Own {
+    restrictions: Restrictions,
+    /// From then on they are the cluster's, and an admin can lift them.
+    are_imposed: bool,
+}
+
+/// A reader's word that a run may deliver despite some restrictions.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Waiver {
+    /// Which.
+    #[serde(flatten)]
+    pub restrictions: Restrictions,
+    /// The last revocation of the run's owner at that time. The next one ends the waiver.
+    #[serde(default)]
+    pub revocation: Option<u64>,
 }
 
 impl Registry {
-    /// Each restriction with the earliest groups that it is known to have had. A run from below feature level 13 has only the names of
-    /// those that its submitter met.
-    pub async fn first_restrictions(&self) -> Result<Restrictions, Unavailable> {
-        Ok(self.get_json(FIRST_RESTRICTIONS).await?.unzip().0.unwrap_or_default())
+    /// The run's waiver, which may be empty.
+    pub async fn waiver(&self, record: &RunRecord) -> Result<Waiver, Unavailable> {
+        Ok(self.get_json(&waiver_key(record)).await?.unzip().0.unwrap_or_default())
     }
 
-    async fn note_first_restrictions(&self, oldest_first: [&Restrictions; 2]) -> Result<(), Unavailable> {
-        while oldest_first.iter().any(|it| **it != Restrictions::default()) {
-            let (first, revision) = self.get_json::<Restrictions>(FIRST_RESTRICTIONS).await?.unzip();
-            let mut first = first.unwrap_or_default();
-            let has_grown = oldest_first.map(|it| first.add_new_names(it.clone())).contains(&true);
-            let value = to_json(&first);
-            if !has_grown
-                || value.len() > MOST_FIRST_BYTES
-                || self.catalog.swap(FIRST_RESTRICTIONS, revision, value).await?.is_some()
+    /// Replaces it.
+    pub async fn waive(&self, record: &RunRecord, waiver: &Waiver) -> Result<(), Unavailable> {
+        self.catalog.put(&waiver_key(record), to_json(waiver)).await
+    }
+
+    /// Gives the restrictions once the catalog and two machines have the `change`.
+    pub async fn change_restrictions(&self, change: impl Fn(&mut Restrictions)) -> Result<Restrictions, Unavailable> {
+        loop {
+            let (before, revision) = self.read_restrictions().await?;
+            let mut all = before.clone();
+            change(&mut all);
+            if (revision.is_some() && all == before)
+                || self.catalog.swap(RESTRICTIONS, revision, to_json(&all)).await?.is_some()
             {
-                break;
+                return Ok(all);
             }
         }
-        Ok(())
     }
 
-    /// The restrictions despite which this run delivers.
-    pub async fn waived(&self, record: &RunRecord) -> Result<Restrictions, Unavailable> {
-        Ok(self.get_json(&waived_key(record)).await?.unzip().0.unwrap_or_default())
+    /// Puts back the restrictions in a mirror's `copy` of what the catalog has lost.
+    pub(crate) async fn rescue_restrictions(&self, copy: &Changes) -> Result<(), Unavailable> {
+        let Some(Some(value)) = copy.get(RESTRICTIONS) else { return Ok(()) };
+        let lost = parse(RESTRICTIONS, value)?;
+        self.change_restrictions(|all| all.add(&lost)).await.map(drop)
     }
 
-    /// Replaces them.
-    pub async fn waive(&self, record: &RunRecord, restrictions: &Restrictions) -> Result<(), Unavailable> {
-        let write = Write::put(waived_key(record), to_json(restrictions), self.catalog.new_revision());
-        self.catalog.transact(&[], &[write]).await.map(drop)
+    /// Releases before 0.2 have stored only each worker's own.
+    async fn read_restrictions(&self) -> Result<(Restrictions, Option<Revision>), Unavailable> {
+        match self.get_json(RESTRICTIONS).await? {
+            Some((all, revision)) => Ok((all, Some(revision))),
+            None => Ok((self.declared_by(|_| true).await?, None)),
+        }
+    }
+
+    async fn declared_by(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Restrictions, Unavailable> {
+        let mut all = Restrictions::default();
+        for entry in self.catalog.list(DECLARED).await?.iter().filter(|it| is_wanted(&it.key[DECLARED.len()..])) {
+            all.add(&parse(&entry.key, &entry.value)?);
+        }
+        Ok(all)
     }
 }
 
-fn waived_key(record: &RunRecord) -> String {
+fn waiver_key(record: &RunRecord) -> String {
     format!("{WAIVED}{}", record.facts.submission)
 }
 
 impl Membership {
-    /// Returns once these have replaced whatever this worker has declared before.
-    pub async fn declare_restrictions(&self, own: &Restrictions) -> Result<(), Unavailable> {
-        let (catalog, key) = (&self.registry.catalog, format!("{RESTRICTIONS}{}", self.registry.fleet.me.name));
-        let before = self.registry.get_json::<Restrictions>(&key).await?.unzip().0.unwrap_or_default();
-        self.registry.note_first_restrictions([&before, own]).await?;
-        if before != *own {
-            let revision = catalog.new_revision();
-            let changed = Write::put(RESTRICTIONS_CHANGED, revision.to_string(), revision);
-            catalog.transact(&[], &[Write::put(key, to_json(own), catalog.new_revision()), changed]).await?;
+    /// This worker's options, which bind its answers from now on.
+    pub fn start_with_restrictions(&self, restrictions: Restrictions) {
+        *self.own_restrictions.lock() = Own { restrictions, are_imposed: false };
+    }
+
+    /// A linearizable read of the restrictions that are in force, and of those that were lifted.
+    pub async fn restrictions(&self) -> Result<Restrictions, Unavailable> {
+        let own = self.own_restrictions.lock().clone();
+        let (mut all, _) = self.registry.read_restrictions().await?;
+        own.add_to(&mut all);
+        Ok(all)
+    }
+
+    /// Returns once the cluster has this worker's restrictions.
+    pub async fn impose_restrictions(&self) -> Result<(), Unavailable> {
+        let (registry, own) = (&self.registry, self.own_restrictions.lock().clone());
+        let all = registry.change_restrictions(|all| own.add_to(all)).await?;
+        if own.are_imposed {
+            return Ok(());
         }
+        let key = format!("{DECLARED}{}", registry.fleet.me.name);
+        if registry.get_json::<Restrictions>(&key).await?.unzip().0.unwrap_or_default() != own.restrictions {
+            registry.catalog.put(&key, to_json(&own.restrictions)).await?;
+        }
+        if all.iter().any(|it| own.has_other_groups_than(it)) {
+            registry.fleet.refresh().await?;
+            let named = registry.declared_by(|name| registry.fleet.named(name).is_none_or(|it| !it.gone)).await?;
+            let stays = |it: &Restriction| !own.has_other_groups_than(it) || named.has_had(it);
+            let replace = |all: &mut Restrictions| {
+                *all = all.filter(stays);
+                own.add_to(all);
+            };
+            registry.change_restrictions(replace).await?;
+        }
+        self.own_restrictions.lock().are_imposed = true;
         Ok(())
     }
+}
 
-    /// What other members have declared, by their names, if it is not the same as this worker's `own`.
-    pub async fn restrictions_of_others(&self, own: &Restrictions) -> Result<Vec<(String, Restrictions)>, Unavailable> {
-        let (fleet, declared) = (&self.registry.fleet, self.read_declared().await?);
-        let differs = |(name, theirs): &&(String, Restrictions)| theirs != own && *name != fleet.me.name;
-        let mut others = Vec::from_iter(declared.by_worker.iter().filter(differs).cloned());
-        if !others.is_empty() {
-            fleet.refresh().await?;
-            others.retain(|(name, _)| fleet.named(name).is_none_or(|member| !member.gone));
-        }
-        Ok(others)
+impl Own {
+    /// Those that it has imposed are added again only if the catalog has lost them.
+    fn add_to(&self, all: &mut Restrictions) {
+        all.add(&self.restrictions.filter(|it| !self.are_imposed || !all.has_had(it)));
     }
 
-    async fn read_declared(&self) -> Result<Declared, Unavailable> {
-        let (catalog, known) = (&self.registry.catalog, self.declared.lock().clone());
-        let revision = catalog.get(RESTRICTIONS_CHANGED).await?.map(|entry| entry.revision);
-        if revision == known.revision {
-            return Ok(known);
-        }
-        let entries = catalog.list(RESTRICTIONS).await?.into_iter();
-        let by_worker = entries.map(|it| Ok((it.key[RESTRICTIONS.len()..].to_owned(), parse(&it.key, &it.value)?)));
-        let declared = Declared { revision, by_worker: by_worker.collect::<Result<_, Unavailable>>()? };
-        *self.declared.lock() = declared.clone();
-        Ok(declared)
+    fn has_other_groups_than(&self, other: &Restriction) -> bool {
+        other.is_in_force()
+            && self.restrictions.iter().any(|it| it.has_subject_of(other))
+            && !self.restrictions.has_had(other)
     }
 }

@@ -32,6 +32,7 @@ impl Worker {
         Ok(ClusterFacts {
             cluster,
             revoked: self.known_revocations().await,
+            restrictions: self.restrictions().await?,
             descent: Some(descent.map_err(unavailable)?),
         })
     }

@@ -158,7 +158,9 @@ impl Capturing<'_> {
         if record.status().uid != *uid {
             return Err(Refusal::Unavailable(format!("run {id} was deleted just now, and another has its id")));
         }
-        sources.take_in(&record.facts.sources, &record.real_places)?;
+        let theirs = worker.sources_of(record).await?;
+        sources.take_in(&theirs, &record.real_places)?;
+        worker.clearance.inherit_lifted(sources, &theirs, &record.real_places);
 
         let (position, columns) = page.columns.find(table)?;
         let saved = page.versions.first().filter(|saved| spec.version.is_none_or(|wanted| wanted == saved.version));

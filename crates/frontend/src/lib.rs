@@ -33,6 +33,7 @@ mod outline;
 mod pages;
 mod progress_marks;
 mod provenance;
+mod readers;
 mod refresh;
 mod request;
 mod restore;
@@ -58,7 +59,7 @@ use baton_store::{LocalStore, Store};
 use baton_submission::{Plans, Submissions};
 use futures::future::BoxFuture;
 
-use crate::{pages::Misses, request::Request, restore::Uploads, room::Room};
+use crate::{pages::Misses, readers::EarlierEditions, request::Request, restore::Uploads, room::Room};
 
 pub use baton_columns::ipc::{
     arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
@@ -82,6 +83,7 @@ pub struct Worker {
     parts: Arc<Parts>,
     clearance: Clearance,
     permission: Option<Arc<Permission>>,
+    earlier_editions: Arc<EarlierEditions>,
     misses: Arc<Misses>,
     uploads: Arc<Uploads>,
     room: Arc<Room>,
@@ -137,6 +139,7 @@ impl Worker {
             parts: Arc::new(parts),
             clearance: Clearance::default(),
             permission: None,
+            earlier_editions: Arc::default(),
             misses: Arc::default(),
             uploads: Arc::default(),
             room,
@@ -192,17 +195,7 @@ impl Worker {
             self.parts.registry.confirm(tombstone).await.map_err(unavailable)?;
         }
         let record = entry.live().ok_or_else(|| Refusal::NotFound(format!("there is no run {id}")))?;
-        self.check_access(record).map(|()| record)
-    }
-
-    fn may_read(&self, record: &RunRecord) -> bool {
-        self.clearance.may_read(&record.facts.sources, &record.real_places)
-    }
-
-    /// The refusal tells only that the id is taken, which a submission would show too.
-    fn check_access(&self, record: &RunRecord) -> Result<(), Refusal> {
-        let refusal = || format!("run {} reads data that is restricted to groups that you are not in", record.run.id);
-        if self.may_read(record) { Ok(()) } else { Err(Refusal::Forbidden(refusal())) }
+        self.check_access(record).await.map(|()| record)
     }
 }
 

@@ -93,7 +93,7 @@ impl Worker {
         for record in records.iter_mut().filter(|record| record.is_deleted() && !registry.is_all_visible(record)) {
             registry.seen.confirmed(&record.run.id).inspect(|confirmed| record.clone_from(confirmed));
         }
-        records.retain(|record| self.may_read(record));
+        let records = self.readable_runs(records).await;
         Ok(self.visible(records).await?.into_iter().filter(|run| query.wants(run)).collect())
     }
 

@@ -63,12 +63,9 @@ impl Worker {
         let is_awaited = |seen: &RunRecord| {
             seen.coordinator.is_some() && !seen.phase.has_ended() && read.from > Some(seen.saved_version())
         };
-        if let Some(seen) = parts
-            .registry
-            .seen
-            .newest(id)
-            .filter(|seen| is_awaited(seen))
-            .filter(|seen| read.wait_ms > 0 && self.may_read(seen))
+        if let Some(seen) = parts.registry.seen.newest(id).filter(|seen| is_awaited(seen))
+            && read.wait_ms > 0
+            && self.check_access(&seen).await.is_ok()
         {
             let _ = timeout_at(deadline, self.await_change(&seen)).await;
         }

@@ -79,7 +79,7 @@ impl Worker {
         let most_bytes = if holder == run { parts.coordinator.tuning.copied_input_bytes } else { 0 };
         self.copy_inputs_up_to(&mut submission, holder, most_bytes).await?;
         // No client's rights are at hand, so the run closes to those who may not read what its inputs have come to hold.
-        let real_places = sources.inherited().clone();
+        let real_places = sources.inherited().without(self.sources_of(record).await?.inherited());
         Ok(Refreshed { refreshes: self.list_refresh(record, (&submission, &graph), &due, version).await?, real_places })
     }
 

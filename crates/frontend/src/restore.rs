@@ -8,6 +8,7 @@ use baton_protocol::{
     backup::{BackedUpRecord, BackupName, ClusterFacts, Handover, Restoration},
     checkpoint::{FileName, ID_RULE, RunKey, is_valid_id},
     record::RunRecord,
+    restrictions::Restrictions,
     view::Refusal,
 };
 use parking_lot::Mutex;
@@ -62,9 +63,9 @@ impl Uploads {
 }
 
 impl Worker {
-    /// Takes over the revocations, and stops the deliveries of a new cluster. Any other must have been restored from the same one.
+    /// Takes over the revocations and restrictions, and stops the deliveries of a new cluster. Any other must have been restored from the same one.
     pub async fn begin_restore(&self, facts: ClusterFacts, backup: Option<BackupName>) -> Result<(), Refusal> {
-        let (ClusterFacts { cluster, revoked, .. }, is_new) = (facts, self.has_had_no_run().await?);
+        let (ClusterFacts { cluster, revoked, restrictions, .. }, is_new) = (facts, self.has_had_no_run().await?);
         let is_own = cluster == self.identity()? || cluster == self.site().await?.identity;
         self.change_restoration(|earlier| match earlier.filter(|earlier| earlier.original == cluster) {
             Some(earlier) if !is_own => {
@@ -76,6 +77,8 @@ impl Worker {
             )),
         })
         .await?;
+        let adopt = |all: &mut Restrictions| all.add(&restrictions);
+        self.parts.registry.change_restrictions(adopt).await.map_err(unavailable)?;
         self.parts.membership.adopt_revocations(revoked).await.map_err(unavailable)
     }
 
@@ -113,10 +116,7 @@ impl Worker {
             let lacking =
                 |missing| Refusal::Unavailable(format!("a file of run {id} has not been restored: {missing}"));
             let submission = parts.store.get(run, record.submission_file()).await.map_err(lacking)?;
-            let decoded = baton_protocol::stored::decode::<baton_submission::Submission>(&submission);
-            let has_values = decoded.is_ok_and(|it| it.may_have_values());
-            let submission =
-                parts.stored_submissions.save(&record, &submission, has_values).await.map_err(Refusal::Unavailable)?;
+            let submission = parts.stored_submissions.save(&record, &submission).await.map_err(Refusal::Unavailable)?;
             self.check_permission().await?;
             parts.registry.note_handovers(&[(id, handover.clone())], &[]).await.map_err(unavailable)?;
             parts.registry.create(&entry, record.clone(), &submission).await.map_err(unavailable)?;

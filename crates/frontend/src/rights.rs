@@ -1,9 +1,11 @@
 //! Revoked tokens and restricted data. The cluster keeps both, as safely as a run's record.
 
+use baton_cluster::Waiver;
 use baton_protocol::{
-    access::{Clearance, Restrictions, Revocations, revocation_moment},
+    access::{Clearance, Revocations, is_revoked_since, last_revocation},
     record::RunRecord,
-    view::{Control, Phase, Refusal},
+    restrictions::Restrictions,
+    view::{Control, Refusal},
 };
 use baton_submission::Groups;
 
@@ -54,19 +56,39 @@ impl Worker {
         self.parts.membership.read_copy_identities().await.map_err(unavailable)
     }
 
-    /// See [`Membership::declare_restrictions`](baton_cluster::Membership::declare_restrictions).
-    pub async fn declare_restrictions(&self, own: &Restrictions) -> Result<(), Refusal> {
-        self.parts.membership.declare_restrictions(own).await.map_err(unavailable)
+    /// See [`Membership::start_with_restrictions`](baton_cluster::Membership::start_with_restrictions).
+    pub fn start_with_restrictions(&self, own: Restrictions) {
+        self.guard_links_into(&own);
+        self.parts.membership.start_with_restrictions(own);
     }
 
-    /// See [`Membership::restrictions_of_others`](baton_cluster::Membership::restrictions_of_others).
-    pub async fn restrictions_of_others(&self, own: &Restrictions) -> Result<Vec<(String, Restrictions)>, Refusal> {
-        self.parts.membership.restrictions_of_others(own).await.map_err(unavailable)
+    /// See [`Membership::impose_restrictions`](baton_cluster::Membership::impose_restrictions).
+    pub async fn impose_restrictions(&self) -> Result<(), Refusal> {
+        self.parts.membership.impose_restrictions().await.map_err(unavailable)
     }
 
-    /// The same worker, for [`Worker::may_deliver`]. It was started with these restrictions.
-    pub fn for_delivery(&self, own: &Restrictions) -> Self {
-        Self { clearance: Clearance { restrictions: own.clone().into(), groups: None }, ..self.clone() }
+    /// See [`Membership::restrictions`](baton_cluster::Membership::restrictions).
+    pub async fn restrictions(&self) -> Result<Restrictions, Refusal> {
+        self.parts.membership.restrictions().await.map_err(unavailable)
+    }
+
+    /// Those that the client meets. The name of another may hold a partition's value.
+    pub async fn shown_restrictions(&self) -> Result<Restrictions, Refusal> {
+        Ok(self.restrictions().await?.filter(|it| self.clearance.meets(it)))
+    }
+
+    /// Lifts the restrictions that go by this name, and gives them.
+    pub async fn lift(&self, name: &str) -> Result<Restrictions, Refusal> {
+        let lift = |all: &mut Restrictions| all.lift(name, self.parts.fleet.host.now_ms());
+        let all = self.parts.registry.change_restrictions(lift).await.map_err(unavailable)?;
+        let unknown = || Refusal::NotFound("no restriction has that name; `baton status` lists them".into());
+        Some(all.filter(|it| it.goes_by(name))).filter(|lifted| !lifted.is_empty()).ok_or_else(unknown)
+    }
+
+    /// The number of the last revocation of this name's tokens, if the cluster has tokens.
+    pub(crate) async fn last_revocation(&self, name: &str) -> Option<u64> {
+        self.permission.as_ref()?;
+        Some(last_revocation(&self.known_revocations().await, name))
     }
 
     /// Whether those who submitted this run may read all that it has saved. A restriction may have come since, and a refresh or
@@ -78,82 +100,64 @@ impl Worker {
     }
 
     async fn has_right_to_deliver(&self, record: &RunRecord) -> Result<bool, Refusal> {
-        let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        if matches!(submission.groups, Groups::Known(None)) {
+        let binding = self.restrictions_over(record).await?;
+        if binding.is_empty() {
             return Ok(true);
-        }
-        let mut all = Restrictions::clone(&self.clearance.restrictions);
-        for (_, theirs) in self.restrictions_of_others(&self.clearance.restrictions).await? {
-            all.add(&theirs);
-        }
-        let groups = match &submission.groups {
-            _ if self.has_lost_its_groups(record).await? => &[],
-            Groups::Known(groups) => groups.as_deref().unwrap_or_default(),
-            Groups::Unknown => {
-                let first = self.parts.registry.first_restrictions().await.map_err(unavailable)?;
-                all.remove_met_at_submission(&record.facts.sources, &first);
-                &[]
-            }
-        };
-        let are_met = |restrictions: Restrictions| {
-            let clearance = Clearance { restrictions: restrictions.into(), groups: Some(groups.into()) };
-            clearance.meets_all(&record.facts.sources, &record.real_places)
-        };
-        if are_met(all.clone()) {
-            return Ok(true);
-        }
-        let waived = self.parts.registry.waived(record).await.map_err(unavailable)?;
-        all.data.retain(|it| !waived.data.contains(it));
-        all.connections.retain(|it| !waived.connections.contains(it));
-        Ok(are_met(all))
-    }
-
-    /// Whether it is cancelled, and the token that submitted it is revoked. That is how someone is taken out of a group.
-    async fn has_lost_its_groups(&self, record: &RunRecord) -> Result<bool, Refusal> {
-        if record.phase != Phase::Cancelled {
-            return Ok(false);
         }
         self.refresh_revocations().await?;
-        let revoked = self.known_revocations().await.remove(&*record.facts.owner);
-        Ok(revoked.is_some_and(|number| revocation_moment(number) >= record.facts.submitted_at_ms))
+        let revocations = self.known_revocations().await;
+        // That is how someone is taken out of a group.
+        let is_revoked_since = |noted| is_revoked_since(&revocations, &record.facts.owner, noted);
+        let groups = match &self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?.groups {
+            Groups::Known(groups) if !is_revoked_since(record.facts.revocation) => groups.as_deref().map(Into::into),
+            _ => Some([].into()),
+        };
+        let submitter = Clearance { groups, ..Clearance::default() };
+        let unmet = binding.filter(|it| !submitter.meets(it));
+        if unmet.is_empty() {
+            return Ok(true);
+        }
+        let waiver = self.parts.registry.waiver(record).await.map_err(unavailable)?;
+        Ok(!is_revoked_since(waiver.revocation) && unmet.iter().all(|it| waiver.restrictions.has_had(it)))
     }
 
-    /// The part of such a `cancel` that takes back what a `resume` has waived.
-    pub(crate) async fn end_waivers(&self, record: &RunRecord) -> Result<(), Refusal> {
-        if !record.facts.destinations.is_empty() && self.has_lost_its_groups(record).await? {
-            self.parts.registry.waive(record, &Restrictions::default()).await.map_err(unavailable)?;
+    async fn restrictions_over(&self, record: &RunRecord) -> Result<Restrictions, Refusal> {
+        let all = self.restrictions().await?;
+        if all.is_empty() {
+            return Ok(all);
         }
-        Ok(())
+        Ok(all.over(&*self.sources_of(record).await?, &record.real_places))
     }
 
     /// The part of a `resume` that lets a run deliver despite the restrictions that stop it, which the client meets. Tells whether any did.
     pub(crate) async fn release_delivery(&self, id: &str, terms: &mut Terms) -> Result<bool, Refusal> {
-        if *self.clearance.restrictions == Restrictions::default() {
+        if self.clearance.restrictions.is_empty() {
             return Ok(false);
         }
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.meant(&entry, id, &mut terms.uid).await?;
         check_owner(record, terms.owner.as_deref())?;
-        let binding = self.clearance.restrictions.over(&record.facts.sources, &record.real_places);
         // An admin who ends a pause or lifts a quota may be doing that for an outsider.
         let mut resumed = record.clone();
         let has_other_aim = terms.owner.is_none() && resumed.control(Control::Resume).is_ok() && resumed != *record;
         if has_other_aim
             || record.facts.destinations.is_empty()
-            || binding == Restrictions::default()
             || terms.quote.is_carried_out(record)
             || self.has_right_to_deliver(record).await?
         {
             return Ok(false);
         }
         record.clone().take_order(terms.quote)?;
+        let restrictions = self.clearance.restrictions.over(&*self.sources_of(record).await?, &record.real_places);
+        let waiver = Waiver { restrictions, revocation: self.last_revocation(&record.facts.owner).await };
         self.check_permission().await?;
-        self.parts.registry.waive(record, &binding).await.map_err(unavailable)?;
+        self.parts.registry.waive(record, &waiver).await.map_err(unavailable)?;
         Ok(true)
     }
 
     /// See [`baton_connectors::guard_links_into`].
     pub fn guard_links_into(&self, restrictions: &Restrictions) {
-        baton_connectors::guard_links_into(restrictions.data.iter().map(|it| (&*it.name, &*it.real_name)));
+        let in_force = restrictions.data.iter().filter(|it| it.is_in_force());
+        baton_connectors::guard_links_into(in_force.map(|it| (&*it.name, &*it.real_name)));
     }
 }

@@ -60,7 +60,7 @@ impl Worker {
                     .await
                     .filter(|(record, _)| !record.is_deleted());
                 let (mut record, visible) = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
-                self.check_access(&record)?;
+                self.check_access(&record).await?;
                 record.report(Phase::Paused, Some(no_quorum.to_string()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
                 status = status.up_to(&visible);
@@ -80,10 +80,12 @@ impl Worker {
         };
         let record = parts.registry.seen.newest(id);
         match &record {
-            Some(record) if !record.is_deleted() => self.check_access(record)?,
+            Some(record) if !record.is_deleted() => self.check_access(record).await?,
             _ if self.clearance.is_limited() => {
                 let entry = parts.registry.get(id).await.map_err(unavailable)?;
-                entry.live().map_or(Ok(()), |record| self.check_access(record))?;
+                if let Some(record) = entry.live() {
+                    self.check_access(record).await?;
+                }
             }
             _ => {}
         }
@@ -123,9 +125,6 @@ impl Worker {
             self.parts.coordinator.readings.archive(id);
         }
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
-        if control == Control::Cancel {
-            self.end_waivers(&record).await?;
-        }
         Ok(run_errors::status_with_data(&self.parts.store, &record).await)
     }
 

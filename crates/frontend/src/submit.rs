@@ -98,6 +98,7 @@ impl Worker {
             request: request.digest(),
             destinations: deliveries::destinations(parts, summary.destinations).await?,
             sources,
+            revocation: self.last_revocation(&request.owner).await,
             settings: params::in_a_line(&submission.definition.params).into(),
             parent: None,
             stops_after: None,
@@ -109,8 +110,7 @@ impl Worker {
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
         let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
         record.note_command(quote.command);
-        self.check_access(&record)?;
-        self.clearance.note_restrictions(&mut record.facts.sources, &record.real_places)?;
+        self.check_access(&record).await?;
         Ok(record)
     }
 
@@ -139,12 +139,13 @@ impl Worker {
         &self,
         entry: Entry,
         mut record: RunRecord,
-        submission: Submission,
+        mut submission: Submission,
         quote: Quote,
     ) -> Result<RunRecord, Refusal> {
         let (parts, id) = (&self.parts, &record.run.id.clone());
         let files: usize = submission.inputs.iter().map(|input| input.files.len()).sum();
         let turn = if files > FEW_FILES { Some(self.while_it_fits(self.storing.lock()).await?) } else { None };
+        submission.places = record.facts.sources.merge_places();
         let bytes = stored::encode(&submission);
         record.facts.submission = Digest::of(&bytes);
         let for_catalog = parts.submissions.save(&record, submission, &bytes).await.map_err(Refusal::Unavailable)?;
@@ -176,7 +177,7 @@ impl Worker {
 
     /// The status of the run that has the request's id, unless the client would take another's rows for its answer.
     pub(crate) async fn show_as_asked(&self, record: &RunRecord, request: Digest) -> Result<RunStatus, Refusal> {
-        self.check_access(record)?;
+        self.check_access(record).await?;
         if record.facts.request != request {
             let id = &record.run.id;
             return Err(Refusal::Invalid(format!(

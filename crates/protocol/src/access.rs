@@ -2,7 +2,7 @@
 //!
 //! An operator restricts a folder, an S3 prefix or a database connection to groups, and a token names its holder's
 //! groups. A run's record names its [`Sources`], and each request is judged by the restrictions that hold at that
-//! moment. So a change of them applies to old runs too.
+//! moment. So a new one applies to old runs too. One that is lifted goes on binding the runs that were submitted before.
 //!
 //! A submission is judged first by names, and `baton-connectors` sees to it that no symbolic link gives a restricted file a
 //! name that is not restricted. It is judged again by its [`RealPlaces`], as links, logs and catalogs lead to them.
@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     bounds::{MAX_RESTRICTED_BY_BYTES, MAX_SOURCE_BYTES},
-    real_places::{RealPlaces, covers},
+    real_places::RealPlaces,
+    restrictions::{Restriction, Restrictions},
     view::Refusal,
 };
 
@@ -54,24 +55,14 @@ pub const fn revocation_moment(number: u64) -> u64 {
     number % (1 << MOMENT_BITS)
 }
 
-/// Something that only some groups may use.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restriction {
-    /// A folder, an S3 prefix or `synthetic:`, with all that is below it; or a connection.
-    pub name: String,
-    /// Where the folder really is. For anything else, `name` again.
-    pub real_name: String,
-    /// Any one of them is enough.
-    pub groups: Vec<String>,
+/// The number of the last revocation that concerns this name, or 0.
+pub fn last_revocation(list: &Revocations, name: &str) -> u64 {
+    list.get(name).max(list.get(EVERYONE)).copied().unwrap_or(0)
 }
 
-/// All that an operator has restricted. Where several apply, as to nested folders, each must be met.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restrictions {
-    /// On reading.
-    pub data: Vec<Restriction>,
-    /// On a database or a catalog.
-    pub connections: Vec<Restriction>,
+/// Whether a name's tokens were revoked after its [`last_revocation`] was `noted`. Without a note, any revocation by name counts.
+pub fn is_revoked_since(list: &Revocations, name: &str, noted: Option<u64>) -> bool {
+    noted.map_or(list.contains_key(name), |noted| noted != last_revocation(list, name))
 }
 
 /// What a run reads.
@@ -81,14 +72,21 @@ pub struct Sources {
     pub(crate) root: String,
     /// Relative to the root. The run reads nothing but what is at or below one of them.
     pub(crate) paths: Vec<String>,
-    /// The restrictions that applied at submission. If one is lifted, perhaps by mistake, only admins see the run.
-    pub(crate) restricted_by: Vec<String>,
+    /// The date of the last lift that its submitter knew of. Restrictions that are lifted later bind it. Releases before 0.2 have none.
+    #[serde(default)]
+    pub(crate) last_lift_ms: Option<u64>,
+    /// Those releases named the restrictions that applied at submission, and could lose one. Only admins then see the run.
+    #[serde(default)]
+    pub(crate) restricted_by: BTreeSet<String>,
     /// The connections that it has read from, or a run whose table it reads.
     #[serde(default)]
     pub(crate) connections: BTreeSet<String>,
     /// Where its rows have come from, if `paths` do not show that. It includes what those runs have read.
     #[serde(default)]
     pub(crate) inherited: RealPlaces,
+    /// Those were too many for the run's record, which has folders that hold them. Its submission has them all.
+    #[serde(default)]
+    pub are_merged: bool,
 }
 
 /// What one client may use. The default may use everything.
@@ -103,23 +101,18 @@ pub struct Clearance {
 impl Clearance {
     /// The sources of a new run whose inputs are at `paths` below `root`, if the client may read them.
     pub fn sources(&self, root: &str, paths: &[String]) -> Result<Sources, Refusal> {
-        let mut sources = Sources::new(root, paths);
+        let sources = Sources { last_lift_ms: Some(self.restrictions.last_lift_ms()), ..Sources::new(root, paths) };
         // Even a run without files shows whether its root exists.
-        let mut above = self.restrictions.data.iter().filter(|it| it.holds(Path::new(&sources.root)));
-        above.try_for_each(|it| self.require(it, "the data in"))?;
-        for restriction in self.restrictions.data.iter().filter(|it| it.applies_to(&sources)).collect::<Vec<_>>() {
-            self.require(restriction, "the data in")?;
-            sources.restricted_by.push(restriction.name.clone());
-        }
-        sources.check_size().map(|()| sources)
+        let applies = |it: &&Restriction| it.holds(Path::new(&sources.root)) || sources.has_path_in(it);
+        let mut applying = self.restrictions.data.iter().filter(|it| it.is_in_force()).filter(applies);
+        applying.try_for_each(|it| self.require(it, "the data in"))?;
+        Ok(sources)
     }
 
     /// Notes that the run reads from a connection, if the client may.
     pub fn add_connection(&self, sources: &mut Sources, name: &str) -> Result<(), Refusal> {
         self.check_connection(name)?;
-        if sources.connections.insert(name.into()) && self.restrictions.connections.iter().any(|it| it.name == name) {
-            sources.restricted_by.push(name.into());
-        }
+        sources.connections.insert(name.into());
         sources.check_size()
     }
 
@@ -130,59 +123,45 @@ impl Clearance {
             let cause = "has data that is restricted to groups that you are not in";
             return Err(Refusal::Forbidden(format!("input `{input}` {cause}")));
         }
-        sources.inherited.add(places);
+        sources.inherited.add_unmerged(places);
         Ok(())
     }
 
-    /// Notes the restrictions that a new run falls under through links, catalogs and other runs. [`ANYWHERE`] adds none, as a
-    /// delivered table is itself open once they are lifted.
-    pub fn note_restrictions(&self, sources: &mut Sources, real_places: &RealPlaces) -> Result<(), Refusal> {
-        let Restrictions { data, connections } = &*self.restrictions;
-        let places = || real_places.iter().chain(sources.inherited.iter()).filter(|it| *it != Path::new(ANYWHERE));
-        let data = data.iter().filter(|it| places().any(|place| it.overlaps(place)));
-        let connections = connections.iter().filter(|it| sources.connections.contains(&it.name));
-        let names = Vec::from_iter(data.chain(connections).map(|it| it.name.clone()));
-        sources.restrict_by(&names)
+    /// Notes that a new run is made from an `other`, so that the lifted restrictions which bind that one bind it too.
+    pub fn inherit_lifted(&self, sources: &mut Sources, other: &Sources, real_places: &RealPlaces) {
+        let first = self.restrictions.over(other, real_places).iter().filter_map(|it| it.lifted_at_ms).min();
+        sources.last_lift_ms = first.map(|date| date - 1).into_iter().chain(sources.last_lift_ms).min();
     }
 
     /// Whether the client may read a run with these sources.
     pub fn may_read(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
-        let Restrictions { data, connections } = &*self.restrictions;
-        let is_known_and_met = |name: &String| {
-            let mut known = data.iter().chain(connections);
-            known.find(|it| it.has_name(name)).is_some_and(|it| self.meets(it))
-        };
-        (self.groups.is_none() || sources.restricted_by.iter().all(is_known_and_met))
-            && self.meets_all(sources, real_places)
+        let is_known = |name: &String| self.restrictions.iter().any(|it| it.goes_by(name));
+        self.groups.is_none()
+            || (sources.restricted_by.iter().all(is_known)
+                && self.restrictions.over(sources, real_places).iter().all(|it| self.meets(it)))
     }
 
-    /// Whether the client meets every restriction that these sources now fall under.
-    pub fn meets_all(&self, sources: &Sources, real_places: &RealPlaces) -> bool {
-        self.restrictions.data.iter().all(|it| self.meets(it) || !it.applies_to(sources))
-            && real_places.iter().chain(sources.inherited.iter()).all(|place| self.may_read_at(place))
-            && sources.connections.iter().all(|name| self.check_connection(name).is_ok())
-    }
-
-    /// Whether there is data that the client may not read.
+    /// Whether there may be a run that the client may not read.
     pub fn is_limited(&self) -> bool {
-        !self.restrictions.data.iter().chain(&self.restrictions.connections).all(|it| self.meets(it))
+        !self.restrictions.iter().all(|it| self.meets(it))
     }
 
     /// Refuses a connection that the client may not use.
     pub fn check_connection(&self, name: &str) -> Result<(), Refusal> {
-        let mut applying = self.restrictions.connections.iter().filter(|it| it.name == name);
+        let mut applying = self.restrictions.connections.iter().filter(|it| it.is_in_force() && it.name == name);
         applying.try_for_each(|it| self.require(it, "the connection"))
+    }
+
+    /// Whether the client is in one of its groups, or needs none.
+    pub fn meets(&self, restriction: &Restriction) -> bool {
+        self.groups.as_ref().is_none_or(|own| own.iter().any(|group| restriction.groups.contains(group)))
     }
 
     fn may_read_at(&self, place: &Path) -> bool {
         match place == Path::new(ANYWHERE) {
             true => !self.is_limited(),
-            false => self.restrictions.data.iter().all(|it| self.meets(it) || !it.overlaps(place)),
+            false => self.restrictions.data.iter().all(|it| self.meets(it) || !it.is_in_force() || !it.overlaps(place)),
         }
-    }
-
-    fn meets(&self, restriction: &Restriction) -> bool {
-        self.groups.as_ref().is_none_or(|own| own.iter().any(|group| restriction.groups.contains(group)))
     }
 
     fn require(&self, restriction: &Restriction, kind: &str) -> Result<(), Refusal> {
@@ -202,6 +181,34 @@ impl Sources {
     /// Where its rows have come from, if the paths of its inputs do not show that.
     pub fn inherited(&self) -> &RealPlaces {
         &self.inherited
+    }
+
+    /// Makes them fit in a record. If that merges places, it gives them as they were.
+    pub fn merge_places(&mut self) -> Option<RealPlaces> {
+        let all = std::mem::take(&mut self.inherited);
+        self.inherited.add(all.iter());
+        self.are_merged = self.inherited != all;
+        self.are_merged.then_some(all)
+    }
+
+    /// Undoes that.
+    pub fn with_places(&self, all: RealPlaces) -> Self {
+        Self { inherited: all, are_merged: false, ..self.clone() }
+    }
+
+    /// Whether a release before 0.2 has noted them.
+    pub fn are_of_earlier_release(&self) -> bool {
+        self.last_lift_ms.is_none()
+    }
+
+    /// The same, for a run whose rows may also have come from [`ANYWHERE`].
+    pub fn and_anywhere(mut self) -> Self {
+        self.inherited.add_unmerged([ANYWHERE]);
+        self
+    }
+
+    fn has_path_in(&self, restriction: &Restriction) -> bool {
+        self.paths.iter().any(|path| restriction.overlaps(&Path::new(&self.root).join(path)))
     }
 
     fn new(root: &str, paths: &[String]) -> Self {
@@ -226,16 +233,10 @@ impl Sources {
 
     /// Adds all that another run has read.
     pub fn take_in(&mut self, other: &Self, real_places: &RealPlaces) -> Result<(), Refusal> {
-        self.inherited.add(other.paths.iter().map(|path| Path::new(&other.root).join(path)));
-        self.inherited.add(real_places.iter().chain(other.inherited.iter()));
+        self.inherited.add_unmerged(other.paths.iter().map(|path| Path::new(&other.root).join(path)));
+        self.inherited.add_unmerged(real_places.iter().chain(other.inherited.iter()));
         self.connections.extend(other.connections.iter().cloned());
-        self.restrict_by(&other.restricted_by)
-    }
-
-    fn restrict_by(&mut self, names: &[String]) -> Result<(), Refusal> {
-        self.restricted_by.extend_from_slice(names);
-        self.restricted_by.sort();
-        self.restricted_by.dedup();
+        self.restricted_by.extend(other.restricted_by.iter().cloned());
         self.check_size()
     }
 
@@ -250,69 +251,23 @@ impl Sources {
 }
 
 impl Restrictions {
-    /// Those that a run with these sources falls under.
+    /// Those that bind a run with these sources. Rows from [`ANYWHERE`] may be those of any run, so all bind them.
     pub fn over(&self, sources: &Sources, real_places: &RealPlaces) -> Self {
-        let binds = |one: Self| {
-            !Clearance { restrictions: one.into(), groups: Some([].into()) }.meets_all(sources, real_places)
-        };
-        let mut found = self.clone();
-        found.data.retain(|it| binds(Self { data: vec![it.clone()], ..Self::default() }));
-        found.connections.retain(|it| binds(Self { connections: vec![it.clone()], ..Self::default() }));
-        found
-    }
-
-    /// Removes those that the submitter of a run with these sources has met, and that still admit all the groups that they `first` had.
-    pub fn remove_met_at_submission(&mut self, sources: &Sources, first: &Self) {
-        for (list, first) in [(&mut self.data, &first.data), (&mut self.connections, &first.connections)] {
-            list.retain(|now| {
-                let mut earlier = first.iter().filter(|it| it.has_name(&now.name)).peekable();
-                let has_lost_a_group =
-                    earlier.peek().is_some() && earlier.all(|it| it.groups.iter().any(|it| !now.groups.contains(it)));
-                has_lost_a_group || !sources.restricted_by.iter().any(|name| now.has_name(name))
-            });
+        let places = || real_places.iter().chain(sources.inherited.iter());
+        if places().any(|place| place == Path::new(ANYWHERE)) {
+            return self.clone();
         }
-    }
-
-    /// Adds those whose names it lacks, and tells whether there were any.
-    pub fn add_new_names(&mut self, mut other: Self) -> bool {
-        for (own, others) in [(&self.data, &mut other.data), (&self.connections, &mut other.connections)] {
-            others.retain(|new| !own.iter().any(|it| it.has_name(&new.name)));
-        }
-        self.add(&other)
-    }
-
-    /// Adds those that it lacks, and tells whether there were any.
-    pub fn add(&mut self, other: &Self) -> bool {
-        let mut has_grown = false;
-        for (own, others) in [(&mut self.data, &other.data), (&mut self.connections, &other.connections)] {
-            let lacking = Vec::from_iter(others.iter().filter(|it| !own.contains(it)).cloned());
-            has_grown |= !lacking.is_empty();
-            own.extend(lacking);
-        }
-        has_grown
+        self.filter(|it| {
+            it.lifted_at_ms.is_none_or(|date| date > sources.last_lift_ms.unwrap_or(0))
+                && (sources.has_path_in(it)
+                    || places().any(|place| it.overlaps(place))
+                    || sources.connections.contains(&it.name)
+                    || sources.restricted_by.iter().any(|name| it.goes_by(name)))
+        })
     }
 }
 
-impl Restriction {
-    fn has_name(&self, name: &str) -> bool {
-        Path::new(&self.name) == Path::new(name)
-    }
-
-    fn applies_to(&self, sources: &Sources) -> bool {
-        sources.paths.iter().any(|path| self.overlaps(&Path::new(&sources.root).join(path)))
-    }
-
-    /// Whether it lies above `place`, or within it.
-    fn overlaps(&self, place: &Path) -> bool {
-        self.holds(place) || [&self.name, &self.real_name].iter().any(|name| covers(place, Path::new(name)))
-    }
-
-    fn holds(&self, place: &Path) -> bool {
-        place.starts_with(&self.name) || place.starts_with(&self.real_name)
-    }
-}
-
-fn json_bytes(texts: &[String]) -> usize {
+fn json_bytes(texts: &impl Serialize) -> usize {
     serde_json::to_vec(texts).expect("texts are plain data").len()
 }
 
@@ -325,6 +280,7 @@ mod tests {
             name: name.into(),
             real_name: name.replace("/srv", "/mnt"),
             groups: vec![group.into()],
+            lifted_at_ms: None,
         };
         let restrictions = Restrictions { data: data.iter().map(restriction).collect(), connections: Vec::new() };
         Clearance { restrictions: restrictions.into(), groups: Some(groups.iter().map(|&it| it.into()).collect()) }
@@ -361,17 +317,26 @@ mod tests {
     }
 
     #[test]
-    fn an_old_run_follows_new_restrictions_and_is_not_opened_by_a_missing_one() {
-        let submit = |data| clearance(data, &["a"]).sources("/srv", &["t".into()]).unwrap();
-        let (open, restricted) = (submit(&[]), submit(&[("/srv", "a")]));
-        let none = RealPlaces::default();
-        for sources in [&open, &restricted] {
-            assert!(!clearance(&[("/srv", "b")], &["a"]).may_read(sources, &none));
-            assert!(
-                clearance(&[("/srv", "b")], &["b"]).may_read(sources, &none)
-                    && Clearance::default().may_read(sources, &none)
-            );
-        }
-        assert!(clearance(&[], &["a"]).may_read(&open, &none) && !clearance(&[], &["a"]).may_read(&restricted, &none));
+    fn an_old_run_follows_new_restrictions_and_stays_bound_by_a_lifted_one() {
+        let submit = |client: &Clearance| client.sources("/srv", &["t".into()]).unwrap();
+        let (before, none) = (submit(&clearance(&[], &["a"])), RealPlaces::default());
+        let (insider, mut outsider) = (clearance(&[("/srv", "b")], &["b"]), clearance(&[("/srv", "b")], &["a"]));
+        let during = submit(&insider);
+        assert!(!outsider.may_read(&before, &none) && insider.may_read(&before, &none));
+
+        // No clock decides which runs came first.
+        Arc::make_mut(&mut outsider.restrictions).lift("/mnt/", 0);
+        let (after, mut fork, mut second_fork) = (submit(&outsider), submit(&outsider), submit(&outsider));
+        outsider.inherit_lifted(&mut fork, &during, &none);
+        outsider.inherit_lifted(&mut second_fork, &after, &none);
+        let runs = [&before, &during, &fork, &after.clone().and_anywhere(), &after, &second_fork];
+        assert_eq!(runs.map(|it| outsider.may_read(it, &none)), [false, false, false, false, true, true]);
+    }
+
+    #[test]
+    fn a_restriction_that_an_earlier_release_has_lost_leaves_its_runs_to_admins() {
+        let sources = serde_json::from_str(r#"{"root": "/srv", "paths": ["t"], "restricted_by": ["/srv"]}"#).unwrap();
+        let clients = [clearance(&[], &["a"]), clearance(&[("/srv", "a")], &["a"]), Clearance::default()];
+        assert_eq!(clients.map(|it| it.may_read(&sources, &RealPlaces::default())), [false, true, true]);
     }
 }

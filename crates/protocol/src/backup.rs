@@ -10,6 +10,7 @@ use crate::{
     Digest, Version,
     checkpoint::{FileName, RunKey},
     record::RunRecord,
+    restrictions::Restrictions,
 };
 
 /// A file is uploaded in parts of this size, as no request may be much larger.
@@ -22,6 +23,9 @@ pub struct ClusterFacts {
     pub cluster: String,
     /// For each name, the number of its last revocation.
     pub revoked: BTreeMap<String, u64>,
+    /// Those in force, and those that were lifted.
+    #[serde(default)]
+    pub restrictions: Restrictions,
     /// A worker tells it, and a backup does not keep it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub descent: Option<Descent>,
@@ -140,6 +144,8 @@ impl RunRecord {
         if self.coordinator.is_some() || self.has_reservation {
             self.go_back_to_queue();
         }
+        // Each cluster has its own numbers.
+        self.facts.revocation = None;
         Self {
             restored_at: Some(self.restored_at.unwrap_or(self.saved_version())),
             workers: Vec::new(),

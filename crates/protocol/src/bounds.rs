@@ -107,12 +107,15 @@ mod tests {
                 sources: Sources {
                     root: "\u{1}".repeat(MAX_PATH_BYTES),
                     paths: vec![long(MAX_SOURCE_BYTES)],
-                    restricted_by: vec![long(MAX_RESTRICTED_BY_BYTES)],
+                    are_merged: false,
+                    last_lift_ms: Some(MOST),
+                    restricted_by: [long(MAX_RESTRICTED_BY_BYTES)].into(),
                     connections: (0..crate::access::MAX_READ_CONNECTIONS)
                         .map(|number| format!("{number:024}"))
                         .collect(),
                     inherited: crate::real_places::RealPlaces([long(MAX_SOURCE_BYTES).into()].into()),
                 },
+                revocation: Some(MOST),
                 settings: full(),
                 parent: Some(Parent { run: long(128), version: MOST }),
                 stops_after: Some(MOST),

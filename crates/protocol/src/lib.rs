@@ -49,6 +49,7 @@ pub mod record;
 pub mod refreshes;
 pub mod relay;
 pub mod replans;
+pub mod restrictions;
 pub mod retry_status;
 pub mod review;
 pub mod scale_out;

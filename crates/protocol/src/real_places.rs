@@ -18,7 +18,7 @@ pub struct RealPlaces(pub(crate) BTreeSet<PathBuf>);
 impl RealPlaces {
     /// Adds these absolute paths.
     pub fn add(&mut self, places: impl IntoIterator<Item = impl AsRef<Path>>) {
-        self.insert(places.into_iter().map(|place| place.as_ref().into()));
+        self.add_unmerged(places);
         while serde_json::to_vec(&self.0).expect("the paths are made of text").len() > MAX_SOURCE_BYTES {
             let folders = self.fullest_folders();
             let columns = Vec::from_iter(self.iter().filter_map(|place| {
@@ -26,6 +26,16 @@ impl RealPlaces {
             }));
             if columns.is_empty() { self.insert(folders) } else { self.insert(columns) }
         }
+    }
+
+    /// The same without a bound, for a value that is not in the catalog.
+    pub(crate) fn add_unmerged(&mut self, places: impl IntoIterator<Item = impl AsRef<Path>>) {
+        self.insert(places.into_iter().map(|place| place.as_ref().into()));
+    }
+
+    /// Those that the `other` lacks.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(&self.0 - &other.0)
     }
 
     /// Each of them.

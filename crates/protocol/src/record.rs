@@ -168,6 +168,9 @@ pub struct Facts {
     pub destinations: Vec<Destination>,
     /// What it reads, which decides who may read it.
     pub sources: Sources,
+    /// Its owner's [last revocation](crate::access::last_revocation) at submission, if that was in this cluster.
+    #[serde(default)]
+    pub revocation: Option<u64>,
     /// Its parameters in a line, for a list of runs.
     #[serde(default)]
     pub settings: Text<256>,
@@ -314,7 +317,7 @@ impl RunRecord {
         FileName::of_submission(self.facts.submission)
     }
 
-    /// Its name instead, if it is too large for the catalog or has values of rows.
+    /// Its name instead, if it is too large for the catalog.
     pub fn large_submission_file(&self) -> FileName {
         FileName::irreplaceable(self.facts.submission)
     }
@@ -538,6 +541,7 @@ pub(crate) mod tests {
             parent: None,
             stops_after: None,
             timetable: None,
+            revocation: None,
         };
         let mut record = RunRecord::new("run".into(), facts, None);
         record.claim(Coordinator { name: "a".into(), address: String::new(), fence }, vec![]);

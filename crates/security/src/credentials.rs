@@ -25,7 +25,7 @@ use crate::{BadToken, Bearer, Cipher, DatagramKeys, explain, now_ms, tls};
 
 const PEER_PROTOCOL: &[u8] = b"baton-peer";
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(30);
-const ED25519_KEY_BYTES: usize = 32;
+pub(crate) const ED25519_KEY_BYTES: usize = 32;
 
 /// The files in a machine's folder.
 pub struct Files {
@@ -57,6 +57,7 @@ pub struct Credentials {
     from_clients: Arc<ServerConfig>,
     datagrams: DatagramKeys,
     token_key: [u8; ED25519_KEY_BYTES],
+    cipher: Cipher,
     expires_at_s: u64,
 }
 
@@ -76,9 +77,11 @@ impl Credentials {
         // A parser's own words might quote the file.
         let key = PrivateKeyDer::from_pem_slice(&tls::read(&files.key)?);
         let key = key.map_err(|_| anyhow!("{} holds no key", files.key.display()))?;
-        let token_key = SubjectPublicKeyInfoDer::from_pem_slice(&tls::read(&files.token_key)?).ok();
-        let token_key = token_key.and_then(|key| key.last_chunk().copied());
-        let token_key = token_key.with_context(|| format!("{} holds no public key", files.token_key.display()))?;
+        let token_pem = tls::read(&files.token_key)?;
+        let token_key = SubjectPublicKeyInfoDer::from_pem_slice(&token_pem).ok();
+        let token_key = token_key.and_then(|key| key.last_chunk().copied()).zip(Cipher::from_pem(&token_pem));
+        let (token_key, cipher) =
+            token_key.with_context(|| format!("{} holds no public key", files.token_key.display()))?;
 
         WebPkiServerVerifier::builder_with_provider(roots.clone(), tls::provider())
             .build()?
@@ -120,6 +123,7 @@ impl Credentials {
             from_clients,
             datagrams,
             token_key,
+            cipher,
             expires_at_s,
         })
     }
@@ -134,9 +138,9 @@ impl Credentials {
         &self.datagrams
     }
 
-    /// Its secret is the key that checks tokens, which every machine has and no client gets.
+    /// For what the catalog keeps.
     pub fn cipher(&self) -> Cipher {
-        Cipher::new(&self.token_key)
+        self.cipher.clone()
     }
 
     /// For etcd, which reads them itself.

@@ -26,7 +26,7 @@ pub struct Bearer {
     pub issued_at_ms: u64,
     /// When it stops working.
     pub expires_at_ms: u64,
-    /// Only a cluster that was founded below feature level 13 takes a token that has none.
+    /// A token without one is only for asking for one, or for helping a catalog recover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope: Option<Scope>,
 }

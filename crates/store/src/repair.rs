@@ -78,28 +78,6 @@ impl Store {
         complete.len()
     }
 
-    /// Copies a file to the machine that follows `own` in the order of its replicas, or to the next that takes it. As each holder does
-    /// so, every machine gets the file, though none asks all the others.
-    pub async fn pass_on(
-        &self,
-        run: &RunKey,
-        name: FileName,
-        own: &str,
-        is_wanted: impl Future<Output = bool> + Clone,
-    ) {
-        let (members, mut machines) = (self.local_stores.members(), BTreeSet::new());
-        let mut chain = replicas(&members, run, name.group);
-        chain.retain(|it| {
-            !it.draining && !it.has_left() && !self.local_stores.is_suspect(it) && machines.insert(&it.machine)
-        });
-        let Some(place) = chain.iter().position(|member| member.machine == own) else { return };
-        for member in &chain[place + 1..] {
-            if self.supply(member, run, &[name], Purpose::Upkeep, is_wanted.clone()).await.is_some() {
-                return;
-            }
-        }
-    }
-
     /// Gives the member's machine, by its own word, and whether it now has all the files; or `None` if it takes none.
     async fn supply(
         &self,

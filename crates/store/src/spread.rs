@@ -23,7 +23,6 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 const SPARE_COPY_TIME: Duration = Duration::from_secs(5);
 /// If members have failed, and the others have not made a file durable in this time, its run says so.
 const OVERDUE_AFTER: Duration = Duration::from_secs(7);
-const LONGEST_OFFER: Duration = Duration::from_secs(30);
 /// A file is larger than this only if one row is. Such files take turns, as a few at once would break a connection.
 const HUGE_BYTES: usize = 64 << 20;
 /// Smaller files go side by side, but no more than this of them, as a worker with much memory hands over gigabytes at once.
@@ -140,19 +139,6 @@ impl Store {
             }
         };
         select_ok([self.put(run, name, contents.clone()).boxed(), here.boxed()]).await.map(drop)
-    }
-
-    /// Offers a small file to a worker of every machine, in the background. Only [`Store::pass_on`] replaces such copies.
-    pub fn offer_to_all(&self, run: &RunKey, name: FileName, contents: Bytes) {
-        let (store, run) = (self.clone(), run.clone());
-        self.host.spawn(async move {
-            let (members, mut machines) = (store.local_stores.members(), std::collections::BTreeSet::new());
-            let mut takers = store.likely_replicas(&members, &run, name.group);
-            takers.retain(|member| !member.draining && !member.has_left() && machines.insert(member.machine.clone()));
-            let offer = |member| store.local_stores.ask(member, Request::Put(run.clone(), name, contents.clone()));
-            let offers = Vec::from_iter(takers.into_iter().map(offer));
-            let _ = timeout(LONGEST_OFFER, futures::future::join_all(offers)).await;
-        });
     }
 
     async fn spread(self, run: RunKey, name: FileName, contents: Bytes, report: mpsc::UnboundedSender<Report>) {

@@ -30,7 +30,7 @@ impl Submissions {
 
     /// See [`SubmissionStore::save`]. `bytes` is the submission's encoded form.
     pub async fn save(&self, record: &RunRecord, submission: Submission, bytes: &Bytes) -> Result<Bytes, String> {
-        let for_catalog = self.stored.save(record, bytes, submission.may_have_values()).await?;
+        let for_catalog = self.stored.save(record, bytes).await?;
         self.remember(record.facts.submission, submission, bytes.len());
         Ok(for_catalog)
     }

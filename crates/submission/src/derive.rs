@@ -118,6 +118,7 @@ impl Basis<'_> {
             columns: _,
             tables: _,
             groups: _,
+            places: _,
             nonce: _,
         } = self.parent;
         for (input, old) in derived.inputs.iter_mut().zip(inherited) {

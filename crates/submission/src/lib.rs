@@ -42,7 +42,6 @@ mod text_uses;
 mod topics;
 mod tuning;
 mod used_columns;
-mod values;
 
 pub use baton_sql::{InputPath, ONLY_STARTS, type_name};
 

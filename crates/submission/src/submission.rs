@@ -14,6 +14,7 @@ use baton_protocol::{
     checkpoint::RunKey,
     codec,
     params::Params,
+    real_places::RealPlaces,
     review::Tables,
     stored::{Stored, format8},
     view::{Diagnostic, EmptyTables, Refusal, Submit},
@@ -124,6 +125,9 @@ pub struct Submission {
     /// The groups of the client that made it. The run delivers only what they may read.
     #[serde(default, skip_serializing_if = "Groups::are_unknown")]
     pub groups: Groups,
+    /// The places among the run's sources, if they are too many for its record.
+    #[serde(default)]
+    pub places: Option<RealPlaces>,
     /// Makes the digest of each submission its own.
     pub(crate) nonce: u64,
 }
@@ -354,6 +358,7 @@ impl Submission {
             inheritance,
             refreshed_for: None,
             groups,
+            places: None,
             nonce,
         };
         basis.iter().for_each(|basis| basis.finish(&mut submission, &inherited));

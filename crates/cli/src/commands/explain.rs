@@ -9,6 +9,7 @@ use serde_json::json;
 use super::check::compile;
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Settings, WorkflowArgs, connect, parse_count, parse_id},
+    exposure::Insecure,
     launch::resources,
     show::{self, Format},
 };
@@ -34,6 +35,8 @@ pub struct Args {
     /// Workers' host:port, with commas between them, or the path of a cluster.json
     #[arg(long, env = "BATON_CLUSTER")]
     cluster: Option<String>,
+    #[command(flatten)]
+    insecure: Insecure,
 }
 
 pub async fn explain(args: Args, format: Format) -> Result<()> {
@@ -47,7 +50,7 @@ pub async fn explain(args: Args, format: Format) -> Result<()> {
         );
     }
     let (id, cluster) = parse_id(&args.subject).ok().zip(args.cluster).ok_or_else(|| anyhow!(USAGE))?;
-    let explanation = connect(&cluster, DEFAULT_TIMEOUT_S)?.explain(&id).await?;
+    let explanation = connect(&cluster, DEFAULT_TIMEOUT_S, &args.insecure)?.explain(&id).await?;
     format.answer(&explanation, show::explanation(&explanation));
     Ok(())
 }

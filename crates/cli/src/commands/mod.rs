@@ -13,6 +13,7 @@ pub mod explain;
 mod fix;
 pub mod fork;
 pub mod generate;
+pub mod lift;
 pub mod preview;
 pub mod provenance;
 pub mod results;

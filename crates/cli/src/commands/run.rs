@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     args::{DEFAULT_TIMEOUT_S, Source, WorkflowArgs, connect, parse_count, parse_id, parse_size},
+    exposure::Insecure,
     interrupt::{Interrupt, Interrupted},
     launch::{Attached, ONE_HOST, resources},
     show::{self, Format, Progress},
@@ -41,6 +42,8 @@ pub struct Args {
     /// Run there, and start no workers: host:port, with commas between several, or the path of a cluster.json
     #[arg(long)]
     cluster: Option<String>,
+    #[command(flatten)]
+    insecure: Insecure,
     /// Name the run. With the same id again, the command carries on where it was
     #[arg(long, value_parser = parse_id, requires = "cluster")]
     id: Option<String>,
@@ -72,7 +75,7 @@ pub async fn run(args: Args, format: Format) -> Result<()> {
     let job = Job { source: &source, submission, output, format, explain: args.explain };
     let interrupt = &mut Interrupt::catch()?;
     let outcome = match &args.cluster {
-        Some(cluster) => job.run_on(cluster, interrupt).await?,
+        Some(cluster) => job.run_on(connect(cluster, DEFAULT_TIMEOUT_S, &args.insecure)?, interrupt).await?,
         None => {
             show::note(ONE_HOST);
             job.run_here(args.memory, interrupt, |_, _| {}).await?
@@ -121,8 +124,7 @@ impl Job<'_> {
         tokio::join!(interrupt.unless(async { fetched?.await }), cluster.stop()).0
     }
 
-    async fn run_on(self, cluster: &str, interrupt: &mut Interrupt) -> Result<Outcome> {
-        let client = connect(cluster, DEFAULT_TIMEOUT_S)?;
+    async fn run_on(self, client: Client, interrupt: &mut Interrupt) -> Result<Outcome> {
         let id = &self.submission.id;
         let background = client.clone();
         let hosts = tokio::spawn(async move {

@@ -1,11 +1,12 @@
 //! `status`.
 
-use std::{num::NonZero, time::Duration};
+use std::{num::NonZero, path::Path, time::Duration};
 
 use anyhow::Result;
 use baton_client::Client;
 use baton_protocol::{
     listing::RunQuery,
+    restrictions::Restriction,
     view::{Phase, RunStatus, WorkerStatus},
 };
 use futures::TryStreamExt;
@@ -24,7 +25,7 @@ const RUNS_IN_A_TABLE: usize = 50;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The run's id. Left out, a list of runs, and without --json the workers too
+    /// The run's id. Left out, a list of runs, and without --json the workers and restrictions too
     #[arg(value_name = "RUN", value_parser = parse_id)]
     id: Option<String>,
     /// Show each change, until the run has ended and any rows for PostgreSQL have been delivered
@@ -33,6 +34,9 @@ pub struct Args {
     /// Show only the workers
     #[arg(long, conflicts_with = "id")]
     workers: bool,
+    /// Show only the restrictions of your groups, or to an admin all
+    #[arg(long, conflicts_with_all = ["id", "workers"])]
+    restrictions: bool,
     #[command(flatten)]
     filter: Filter,
     #[command(flatten)]
@@ -40,7 +44,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[group(multiple = true, conflicts_with_all = ["id", "workers"])]
+#[group(multiple = true, conflicts_with_all = ["id", "workers", "restrictions"])]
 struct Filter {
     /// List only the newest so many runs [default: 50 and all active ones, or with --json all]
     #[arg(long, value_name = "N")]
@@ -95,7 +99,9 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
         }
         return Ok(());
     }
-    if !args.workers {
+    if args.restrictions {
+        return show_restrictions(&client, format).await;
+    } else if !args.workers {
         let runs = args.filter.runs(&client, format).await?;
         format.list(&runs, list_runs(&runs).and(""));
     }
@@ -106,6 +112,22 @@ pub async fn status(args: Args, format: Format) -> Result<()> {
         workers.sort_by_key(|worker| (worker.name.len(), worker.name.clone()));
         format.list(&workers, list_workers(&workers));
         note_if_on_one_host(workers.into_iter().map(|worker| worker.host));
+    }
+    if !args.workers && format == Format::Text {
+        show_restrictions(&client, format).await?;
+    }
+    Ok(())
+}
+
+async fn show_restrictions(client: &Client, format: Format) -> Result<()> {
+    let all = Vec::from_iter(client.restrictions().await?.iter().cloned());
+    let row = |it: &Restriction| {
+        let state = it.lifted_at_ms.map_or("in force".into(), |ms| format!("lifted at {}", show::moment(ms)));
+        let place = Some(it.real_name.clone()).filter(|real| Path::new(real) != Path::new(&it.name));
+        vec![it.name.clone(), it.groups.join(","), state, place.unwrap_or_default()]
+    };
+    if !all.is_empty() {
+        format.list(&all, show::table(&["RESTRICTED", "GROUPS", "STATE", "LEADS TO"], all.iter().map(row).collect()));
     }
     Ok(())
 }

@@ -98,7 +98,8 @@ pub async fn token(args: TokenArgs, format: Format) -> Result<()> {
 
 /// What a new token for this name must say.
 pub async fn ask_for_scope(authority: &Authority, cluster: &str, name: &str) -> Result<Scope> {
-    let identity = Identity { authority: Some(authority.ca_file()), token: Some(authority.own_token()?) };
+    let identity =
+        Identity { authority: Some(authority.ca_file()), token: Some(authority.own_token()?), is_insecure: false };
     let client = Client::new(cluster, identity, Duration::from_secs(DEFAULT_TIMEOUT_S))?;
     client.token_scope(name).await.context("a token can be made only while its cluster answers")
 }
@@ -110,7 +111,9 @@ pub async fn revoke(args: RevokeArgs, format: Format) -> Result<()> {
     // request revokes no newer token.
     let client = args.cluster.client()?;
     client.revoke(&name, client.whoami().await?.now_ms.max(now_ms())).await?;
-    let text = format_args!("every token made for {name} until now is revoked; their runs go on");
+    let text = format_args!(
+        "every token made for {name} until now is revoked; their runs go on, but deliver no restricted rows"
+    );
     format.answer(json!({ "name": name, "revoked": true }), text);
     Ok(())
 }

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use baton_client::{Access, Transport};
 use baton_connectors::AllowedRoots;
+use baton_protocol::restrictions::Restrictions;
 use baton_security::Credentials;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -196,6 +197,12 @@ impl Background {
         }
         self.file.quota = wanted;
         Ok(())
+    }
+
+    /// No worker is started with these from now on.
+    pub fn forget_restrictions(&mut self, lifted: &Restrictions) -> Result<()> {
+        self.file.restrict.remove(lifted);
+        self.file.write(&self.root)
     }
 
     /// Takes in which groups may use what.

@@ -57,16 +57,17 @@ impl Secured {
         };
         let is_by_name = revocation_moment(scope.revocation) >= FIRST_MOMENT_MS;
         let stays = |found: Bearer| {
-            if found.scope.as_ref().is_some_and(|its| its.cluster.is_empty()) {
-                return is_by_name;
-            } else if scope.cluster.is_empty() {
-                return true;
+            let is_revoked = found.is_revoked_by(scope.revocation);
+            match &found.scope {
+                None => is_by_name && is_revoked,
+                Some(its) if its.cluster.is_empty() => is_by_name,
+                Some(_) if scope.cluster.is_empty() => true,
+                Some(its) => {
+                    its.cluster == scope.cluster
+                        && (its.copy.is_none() || its.copy == scope.copy)
+                        && (is_by_name || !is_revoked)
+                }
             }
-            found
-                .scope
-                .as_ref()
-                .is_none_or(|its| its.cluster == scope.cluster && (its.copy.is_none() || its.copy == scope.copy))
-                && (is_by_name || !found.is_revoked_by(scope.revocation))
         };
         if found.is_some_and(stays) {
             return Ok(());

@@ -16,12 +16,10 @@ pub(crate) const SUBMISSIONS: &str = "submissions/";
 pub(crate) const ENROLLED: &str = "enrolled/";
 /// The revoked tokens.
 pub(crate) const REVOKED: &str = "revoked";
-/// By worker, its [restrictions](crate::restrictions). They are mirrored as they begin like [`REVOKED`].
-pub(crate) const RESTRICTIONS: &str = "revoked/restrictions/";
-/// It is written with each of those.
-pub(crate) const RESTRICTIONS_CHANGED: &str = "revoked/restrictions-changed";
-/// Each restriction as it was first declared.
-pub(crate) const FIRST_RESTRICTIONS: &str = "revoked/restrictions-first";
+/// The cluster's [restrictions](crate::restrictions). This and the next are mirrored as they begin like [`REVOKED`].
+pub(crate) const RESTRICTIONS: &str = "revoked/restricted";
+/// By worker, the restrictions that it was last started with.
+pub(crate) const DECLARED: &str = "revoked/restrictions/";
 /// By a run's submission, the restrictions that do not stop its delivery.
 pub(crate) const WAIVED: &str = "revoked/waived/";
 /// See [`Lineage`](super::lineage::Lineage).

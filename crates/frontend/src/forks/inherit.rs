@@ -76,7 +76,7 @@ impl Worker {
             Kinship::Sibling => (None, None, Vec::new()),
             Kinship::Refresh { columns } => (None, None, columns),
         };
-        let sources = &record.facts.sources;
+        let sources = &*self.sources_of(record).await?;
         let basis = Basis { parent, sources, refresh, base: *base, kept_types, queries, columns };
         self.check((request, &[]), Some(basis)).await
     }
@@ -131,7 +131,7 @@ impl Worker {
             sources: _,
             // These follow from the child's own request.
             name: _, owner: _, iterations: _, submitted_at_ms: _, request: _, destinations: _, settings: _, parent: _,
-            stops_after: _, timetable: _,
+            stops_after: _, timetable: _, revocation: _,
         } = facts;
         // The functions below pass on those that the parent has not come to. The others end with its first checkpoint.
         let Inheritance { sweep, refreshes: _, cuts: _, batches: _, head: _, given_state: _, lender: _, parent: _ } =
@@ -141,7 +141,8 @@ impl Worker {
         let mut record = self.draft(entry, &request, quote, (&submission, summary, sources)).await?;
         // Its state is made from all that its parent has read.
         record.real_places.add(real_places.iter());
-        self.clearance.note_restrictions(&mut record.facts.sources, &record.real_places)?;
+        let theirs = self.sources_of(&parent.record).await?;
+        self.clearance.inherit_lifted(&mut record.facts.sources, &theirs, real_places);
         let (given_state, stops_after) = match &descent.kinship {
             Kinship::Fork { given_state, .. } => (given_state.clone(), None),
             Kinship::Scratch { stops_after, .. } => (Vec::new(), Some(*stops_after)),

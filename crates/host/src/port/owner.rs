@@ -61,7 +61,9 @@ pub fn check_listener_is(owner: u32, address: SocketAddr) -> io::Result<()> {
         return Ok(());
     }
     check_user(owner, address, (address.ip(), 0).into()).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => io::Error::new(io::ErrorKind::ConnectionRefused, error),
+        io::ErrorKind::InvalidData => {
+            io::Error::new(io::ErrorKind::ConnectionRefused, format!("{error}; only --insecure trusts it"))
+        }
         _ => error,
     })
 }

@@ -1,0 +1,50 @@
+"""Who may read the runs of each earlier release, and which of its tokens still count."""
+
+import pytest
+
+from harness.secured import token_of_no_cluster
+
+from .host import DATA
+from .test_formats import ARCHIVES, host  # noqa: F401
+
+FIRST_FORMAT_WITH_ALL_SOURCES = 11
+
+pytestmark = [pytest.mark.on_disk, pytest.mark.parametrize("kind", ["secured"])]
+
+
+def ask(host, token, *words):  # noqa: F811
+    return host.baton(*words, "--cluster", host.cluster, check=False, BATON_TOKEN=token)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES)
+def test_a_run_that_has_not_noted_all_its_sources_may_have_read_anything(host, archive):  # noqa: F811
+    def token(*words):
+        return host.baton("token", *words, "--dir", host.cluster / "security").stdout.strip()
+
+    def readers(run):
+        return [ask(host, it, "status", run).returncode == 0 for it in (insider, outsider)]
+
+    host.up()
+    insider, outsider = token("cy", "--groups", "siu"), token("bob")
+    assert readers("finished") == [True, True]
+    (host.folder / "reader.yaml").write_text(
+        "inputs: {t: {run: finished, table: sinks/review_queue}}\nloop: {iterations: 1}"
+    )
+    reader = ask(host, outsider, "submit", host.folder / "reader.yaml", "--data", DATA, "--id", "reader")
+    assert reader.returncode == 0, reader.output
+    host.down()
+    (host.folder / "data/unrelated").mkdir()
+    host.up("--restrict-data", f"{DATA}/unrelated=siu")
+    is_open = int(archive.name.split(".")[0]) >= FIRST_FORMAT_WITH_ALL_SOURCES
+    for _ in range(2):
+        assert readers("finished") == readers("reader") == [True, is_open]
+        assert ('"finished"' in ask(host, outsider, "status", "--json").stdout) == is_open
+        host.command("lift", DATA / "unrelated")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES)
+def test_an_upgraded_cluster_refuses_a_token_of_no_cluster(host):  # noqa: F811
+    host.up()
+    assert (
+        "made for no cluster" in ask(host, token_of_no_cluster(host.own / "cluster/security", "eve"), "status").stderr
+    )
