@@ -50,3 +50,19 @@ def test_the_tests_turn_on_no_feature_that_the_command_lacks():
         return {line.removesuffix(" (*)").strip() for line in listed.splitlines()}
 
     assert not features("--package=baton-cli", "--edges=normal,build") - features("--workspace")
+
+
+@pytest.mark.parametrize(
+    ("membership", "limits"),
+    [
+        ("0::/", {"memory.max": "5000"}),
+        ("0::/a/b", {"a/memory.max": "5000", "a/b/memory.max": "max"}),
+        ("3:cpu:/c\n2:memory:/a", {"memory/a/memory.limit_in_bytes": "5000", "cpu/c/memory.limit_in_bytes": "1"}),
+    ],
+)
+def test_the_memory_is_that_of_the_container(tmp_path, membership, limits):
+    for name, text in {**limits, "membership": membership}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text + "\n")
+    usable_bytes = runpy.run_path(ROOT / "scripts/gate/memory.py")["usable_bytes"]
+    assert usable_bytes(tmp_path, tmp_path / "membership") == 5000

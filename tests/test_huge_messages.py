@@ -1,6 +1,6 @@
 """Rows that are too large for a link, alone or together, blame no worker and break no link, which other runs share."""
 
-import os
+import runpy
 
 import numpy as np
 import pyarrow as pa
@@ -10,15 +10,14 @@ import pytest
 import yaml
 
 import oracle
-from harness import Cluster
+from harness import ROOT, Cluster
 from hostile.make.optimizing import write
 
 NOTES = 39
 
 pytestmark = pytest.mark.alone
-takes_up_to_35_gb = pytest.mark.skipif(
-    os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 60 << 30, reason="this machine has too little memory"
-)
+MEMORY_BYTES = runpy.run_path(ROOT / "scripts/gate/memory.py")["usable_bytes"]()
+takes_up_to_35_gb = pytest.mark.skipif(MEMORY_BYTES < 60 << 30, reason="this machine has too little memory")
 
 
 def huge_rows(keys, texts=NOTES):

@@ -7,11 +7,11 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
-from . import changes
+from . import changes, memory
 from .stages import Schedule, Stage
 
 CORES = sorted(os.sched_getaffinity(0))
-MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+MEMORY_BYTES = memory.usable_bytes()
 # A test that is marked `alone` takes up to 35 GB. The others take less than 2 GiB a core together.
 HAS_ROOM_FOR_ALL = (40 + 2 * len(CORES)) << 30 <= MEMORY_BYTES
 LEAST_CORES_TO_OVERLAP = 8
