@@ -108,9 +108,7 @@ def test_a_constant_is_exact_in_any_subquery(rows, condition):
     assert rows(f"SELECT count(*) AS v FROM t WHERE {condition}") == {"v": [1]}
 
 
-@pytest.mark.parametrize(
-    ("inner", "outer", "value"), [("(closed - opened) * 20", "extract(hour FROM v)", 6)]
-)
+@pytest.mark.parametrize(("inner", "outer", "value"), [("(closed - opened) * 20", "extract(hour FROM v)", 6)])
 def test_a_column_of_an_earlier_query_gives_what_its_expression_would(rows, inner, outer, value):
     assert rows(f"SELECT {outer} AS v FROM (SELECT {inner} AS v FROM t WHERE id = 0)") == {"v": [value]}
 

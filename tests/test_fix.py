@@ -1,4 +1,4 @@
-"""`check --fix` changes each `/` of two integers to `//`, and nothing else. In these texts, `÷` stands for such a `/`."""
+"""`check --fix` changes each `/` of two integers to `//`, and nothing else. Here `÷` stands for such a `/`."""
 
 import json
 
@@ -17,12 +17,12 @@ MENDED = {
            n /* / */ ÷ (id ÷ 1) ÷ 3 AS d, n // 2 AS e, n ÷ 2 / 2.0 AS "é/"
     FROM t
 """,
-    "folded lines": "steps:\n  q: >-\n    SELECT n\n    ÷ 2 AS a\n\n    FROM t\n  r: SELECT 'é' AS a,\n    a ÷ 2 AS b FROM q\n",
+    "folded lines": "steps:\n  q: >-\n    SELECT n\n    ÷ 2 AS a\n\n    FROM t\n  r: SELECT 'é' AS a,\n    a ÷ 2 AS b FROM q\n",  # noqa: E501
     "escapes": r"""steps: {q: "SELECT '\u00e9\\/\"' AS a,\n n \÷ 2 AS b FROM t", r: 'SELECT ''/'' AS a, 1 ÷ 2 AS b'}""",
     "an alias": "steps:\n  q: &half SELECT n ÷ 2 AS a FROM t\n  r: *half\n",
-    "keys": "steps:\n  q: SELECT n ÷ 2 AS n, sum(id ÷ 2) AS s FROM t GROUP BY t.n ÷ 2 HAVING SUM(id ÷ 2) > 0 ORDER BY n ÷ 2 LIMIT 1\n",
+    "keys": "steps:\n  q: SELECT n ÷ 2 AS n, sum(id ÷ 2) AS s FROM t GROUP BY t.n ÷ 2 HAVING SUM(id ÷ 2) > 0 ORDER BY n ÷ 2 LIMIT 1\n",  # noqa: E501
     "keys of floats": "steps:\n  q: SELECT x::DOUBLE / 2 AS a FROM t GROUP BY CAST(t.x AS DOUBLE) / (2)\n",
-    "like names": "steps:\n  q: SELECT (SELECT max(v ÷ 2) FROM (SELECT n v FROM t) u) a, (SELECT max(v / 2) FROM (SELECT x v FROM t) u) b\n",
+    "like names": "steps:\n  q: SELECT (SELECT max(v ÷ 2) FROM (SELECT n v FROM t) u) a, (SELECT max(v / 2) FROM (SELECT x v FROM t) u) b\n",  # noqa: E501
     "functions": """functions:
   share: {args: [a, b], sql: a ÷ b}
   half: {args: [a], sql: "share(a, 2) / 1.0"}

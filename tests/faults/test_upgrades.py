@@ -1,4 +1,4 @@
-"""Rolling upgrades to the next release. This build poses as that: it has a level more, and sends fields that no one knows."""
+"""Rolling upgrades to the next release. This build poses as that, with a level more and fields that no one knows."""
 
 import json
 import subprocess

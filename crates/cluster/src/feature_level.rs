@@ -121,7 +121,8 @@ impl Membership {
         }
         // One that has drained would stop before it could say so.
         let drained = members.iter().filter(|member| member.gone && member.draining);
-        let replies = join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &Request::HasLevel(own_level()))))).await;
+        let question = Request::HasLevel(own_level());
+        let replies = join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &question)))).await;
         Ok(!replies.iter().any(|reply| matches!(reply, Ok(Reply::No))))
     }
 }

@@ -137,7 +137,7 @@ impl Registry {
         let see = |value: Bytes, staged: Option<u64>| {
             let record = RunRecord { read_as: (pass.term, staged), ..parse(key, &value)? };
             self.seen.see(&record, staged.is_none());
-            Ok(record)
+            Ok::<_, Unavailable>(record)
         };
         confirmed.filter(|_| last_write.staged.is_some()).map(|value| see(value, None)).transpose()?;
         Ok(Entry { record: newest.map(|value| see(value, last_write.staged)).transpose()?, last_write, pass })

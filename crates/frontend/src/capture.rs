@@ -11,7 +11,6 @@ use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
     access::{Clearance, Sources},
     delivery::{is_written_by_runs, variable},
-    record::RunRecord,
     view::{Phase, Read, Refusal, RunStatus},
 };
 use baton_submission::{Captor, InputPath};

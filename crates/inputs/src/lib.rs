@@ -42,7 +42,6 @@ use tokio::sync::Semaphore;
 
 use crate::{
     pin::Pinned,
-    tables::TablePart,
     view::{Look, Source},
 };
 

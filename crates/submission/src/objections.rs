@@ -79,7 +79,7 @@ fn diagnostic((input, mut met): (&InputPath, Vec<(&str, &Objection)>)) -> Option
         told.push(format!("and so on in other columns of `{}`", spec.path));
     }
     let cause = format!("input `{name}`: {}", told.join("; "));
-    (!told.is_empty()).then_some(Diagnostic { line: *line, column: *column, cause, hint })
+    (!told.is_empty()).then_some(Diagnostic { mend: None, line: *line, column: *column, cause, hint })
 }
 
 /// Takes from each rule call the values that come from such columns, and tells each stream which columns no plan reads.

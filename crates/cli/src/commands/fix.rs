@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     io::Write,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -20,16 +20,15 @@ use crate::{
 /// Makes and prints every mend that fits the text, and says whether there was one.
 pub fn mend(source: &Source, diagnostics: &[Diagnostic], format: Format) -> Result<bool> {
     // By file and offset. A file that is named twice, or a query under an alias, is mended once.
-    let mut edits: BTreeMap<PathBuf, (&str, BTreeSet<(usize, &str, &str)>)> = BTreeMap::new();
+    let mut edits = BTreeMap::new();
     let mut notes = Vec::new();
     for diagnostic in diagnostics {
         let Some(mend) = &diagnostic.mend else { continue };
-        let place = |edit| {
-            let Edit { line, column, old, new } = edit;
+        let placed = mend.edits.iter().map(|Edit { line, column, old, new }| {
             let (name, text, offset) = source.workflow.find(*line, *column);
             text[offset..].starts_with(old).then_some((source.path_of(name), text, (offset, &**old, &**new)))
-        };
-        let Some(placed) = mend.edits.iter().map(place).collect::<Option<Vec<_>>>() else { continue };
+        });
+        let Some(placed) = placed.collect::<Option<Vec<_>>>() else { continue };
         let mut is_new = false;
         for (file, text, edit) in placed {
             let path = fs::canonicalize(&file).with_context(|| format!("cannot mend {file}"))?;

@@ -96,12 +96,12 @@ fn round(floats: &[f64]) -> Option<Ints> {
         |_| floats.iter().fold(0, |greatest, float| greatest.max(float.abs().to_bits() as i64)),
     );
     match f64::from_bits(greatest as u64) {
-        // SAFETY: each is a number that the type holds.
         ..2e9 => {
+            // SAFETY: each is a number that the type holds.
             Some(Ints::new(simd::map(floats, |float| unsafe { float.round_ties_even().to_int_unchecked::<i32>() })))
         }
-        // SAFETY: as above.
         2e9..9e18 => {
+            // SAFETY: as above.
             Some(Ints::new(simd::map(floats, |float| unsafe { float.round_ties_even().to_int_unchecked::<i64>() })))
         }
         _ => None,

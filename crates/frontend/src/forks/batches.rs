@@ -97,9 +97,6 @@ impl Worker {
             }
         }
         inherited.extend(self.keep_digests(to, gathered).await?);
-        if !inherited.is_empty() {
-            self.require_upgrade().await?;
-        }
         Ok(inherited)
     }
 

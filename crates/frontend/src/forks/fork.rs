@@ -113,7 +113,6 @@ impl Worker {
         let unchanged = Submit { workflow: definition.workflow.clone(), params: Default::default(), ..request.clone() };
         let unchanged = conceive(unchanged, &[], KeptTypes::None).await?;
         fit(&unchanged.graph, &conceive(plain, &fork.refresh, KeptTypes::None).await?)?;
-        self.require_upgrade().await?;
         let child = conceive(request, &fork.refresh, KeptTypes::of(&parent.graph)).await?;
         fit(&parent.graph, &child).map(|()| child)
     }

@@ -93,14 +93,6 @@ impl Worker {
         .await?
     }
 
-    /// Comes before a run is given something that workers below feature level 12 do not know of.
-    async fn require_upgrade(&self) -> Result<(), Refusal> {
-        let is_upgraded = self.parts.membership.newest_level().await.map_err(unavailable)? >= 12;
-        is_upgraded
-            .then_some(())
-            .ok_or_else(|| Refusal::Unavailable("this needs every worker to be upgraded or forgotten".into()))
-    }
-
     /// Gives a run a file that cannot be computed again.
     pub(crate) async fn keep(&self, run: &RunKey, contents: Bytes) -> Result<FileName, Refusal> {
         let name = FileName::irreplaceable(baton_host::in_place(contents.len(), || Digest::of(&contents)));
