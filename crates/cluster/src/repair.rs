@@ -214,9 +214,13 @@ async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
     for group in Vec::from_iter(groups.filter(|group| !group.is_empty())) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
-        let machines = cluster.store.repair(run, group, purpose, is_wanted.clone()).await;
-        has_too_few |= machines < cluster.store.needed_copies(&group[0]);
-        let is_handed_over = machines >= cluster.store.needed_copies(&group[0]) && term.is_some();
+        let needed = match registry.seen.confirmed(id).is_some_and(|record| record.is_of_other_edition()) {
+            true => cluster.store.irreplaceable_copies(),
+            false => cluster.store.needed_copies(&group[0]),
+        };
+        let machines = cluster.store.repair(run, (group, needed), purpose, is_wanted.clone()).await;
+        has_too_few |= machines < needed;
+        let is_handed_over = machines >= needed && term.is_some();
         if is_handed_over && term_that_lacks_nothing(cluster).await == term {
             for file in group {
                 cluster.local_store.remove(run, file).await;

@@ -287,6 +287,7 @@ mod tests {
         let (submission, request, parent, stops_after) = (Digest(at_ms.into()), Digest(0), None, None);
         let (iterations, submitted_at_ms) = (9, at_ms);
         let facts = Facts {
+            edition: baton_protocol::edition::EDITION,
             timetable: None,
             revocation: None,
             name,

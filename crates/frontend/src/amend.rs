@@ -34,6 +34,7 @@ impl Worker {
             return Err(Refusal::Invalid(format!("an amendment's id is like a run's: {ID_RULE}")));
         }
         let run = self.load_run(id, &mut terms.uid).await?;
+        let graph = self.graph_of(&run.submission).await?;
         check_owner(&run.record, terms.owner.as_deref())?;
         // A refreshed input may have lost a column.
         let current = parts.coordinator.submission_at(&run.record, Version::MAX).await.map_err(Refusal::Unavailable)?;
@@ -46,9 +47,9 @@ impl Worker {
         let (table, rows) = checked??;
         let (digest, by) = (Digest::of(&rows), request.by.as_str().into());
         let new = Amendment { id: request.id, version: 0, table, rows: digest, by, at_ms: parts.fleet.host.now_ms() };
-        let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), run.graph.in_flight)).await;
-        let has_batches = run.graph.inputs.iter().any(|input| input.is_stream_of_files());
-        let (in_flight, has_until) = (run.graph.in_flight, run.graph.until.is_some());
+        let _ = timeout(MOST_WAIT, self.let_it_save(run.record.clone(), graph.in_flight)).await;
+        let has_batches = graph.inputs.iter().any(|input| input.is_stream_of_files());
+        let (in_flight, has_until) = (graph.in_flight, graph.until.is_some());
         let mut seen = run.record;
         loop {
             let known = amendments_of(&parts.store, &seen).await.map_err(out_of_reach)?;
@@ -66,7 +67,7 @@ impl Worker {
                 for newest in newest.clone()? {
                     let mut state = Vec::from_iter(newest.state.into_iter().map(|table| table.arrow));
                     state.get_mut(table).into_iter().for_each(|old| *old = rows.clone());
-                    check_state_size(&run.graph, &state)?;
+                    check_state_size(&graph, &state)?;
                 }
                 self.keep(&seen.run, rows.clone()).await?;
                 if earlier.recent.len() >= MAX_RECENT_AMENDMENTS {

@@ -49,7 +49,8 @@ async fn plan_of(worker: &Worker, record: &RunRecord, reading: &Reading) -> Resu
                 .await
                 .map_err(Refusal::Unavailable)?;
             let (_one_at_a_time, turn, account) = (worker.planning.lock().await, worker.turn(), worker.account());
-            match parts.plans.plan(turn, &account, &submission.definition, reading.sizing, &reading.revision).await {
+            let definition = submission.definition.to_describe();
+            match parts.plans.plan(turn, &account, &definition, reading.sizing, &reading.revision).await {
                 Ok((_, plan)) => Some(plan),
                 Err(NoPlan::OtherRelease | NoPlan::Invalid(_)) => None,
                 Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),

@@ -57,8 +57,8 @@ impl Worker {
         for state in self.checkpoint_at(&run, version - 1, wanted, &record.facts.owner).await?.head.pending {
             for &table in &rule_sets {
                 let rules = (table, &state[table]);
-                if !new.takes_state(plans, self.turn(), rules).await?
-                    && old.takes_state(plans, self.turn(), rules).await?
+                if new.objection_to_state(plans, self.turn(), rules).await?.is_some()
+                    && old.objection_to_state(plans, self.turn(), rules).await?.is_none()
                 {
                     return Err(Refusal::Invalid(format!(
                         "a rule of `{}` names a column that is gone: {:.300}. Mend the input, or amend the rules",

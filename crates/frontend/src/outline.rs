@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_plan::{Graph, StateLink};
 use baton_protocol::{review::Tables, view::Refusal};
-use baton_submission::{NoPlan, Submission};
+use baton_submission::{Definition, NoPlan};
 
 use crate::{Worker, unavailable};
 
@@ -26,7 +26,7 @@ impl Worker {
             return Err(Refusal::Unavailable(format!("run {id} has just been replaced")));
         }
         let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        let graph = match self.compile(&submission).await? {
+        let graph = match self.compile(&submission.definition.to_describe()).await? {
             Ok(graph) => graph,
             Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),
             Err(_) => return Ok(vec![Vec::new(); submission.tables.state.len()]),
@@ -34,10 +34,10 @@ impl Worker {
         self.compute(move || graph.state_links(graph.sinks[sink].from)).await
     }
 
-    pub(crate) async fn compile(&self, submission: &Submission) -> Result<Result<Arc<Graph>, NoPlan>, Refusal> {
+    pub(crate) async fn compile(&self, definition: &Definition) -> Result<Result<Arc<Graph>, NoPlan>, Refusal> {
         self.while_wanted(async {
             let _one_at_a_time = self.planning.lock().await;
-            self.parts.plans.graph(self.turn(), &self.account(), &submission.definition).await
+            self.parts.plans.graph(self.turn(), &self.account(), definition).await
         })
         .await
     }

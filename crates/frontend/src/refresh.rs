@@ -21,7 +21,7 @@ use bytes::Bytes;
 
 use crate::{
     Worker, deliveries,
-    forks::{Descent, Kinship, check_fit, out_of_reach},
+    forks::{Descent, Kinship, Shape, out_of_reach},
     lost_columns::check_queries,
     provenance::fixed_input,
     unavailable,
@@ -132,7 +132,7 @@ impl Worker {
         if !is_scratch || !refresh.is_empty() {
             check_queries(&*self.graph_of(first).await?, &new_graph)?;
         }
-        if submission.columns != previous.columns || check_fit(graph, &new_graph, 0).is_err() {
+        if submission.columns != previous.columns || Shape::of(graph).check_fit(&new_graph, 0).is_err() {
             let cause =
                 "has other columns, or other types, which would change those of the output or of a carried table";
             let hint = "a new run can declare the types under `columns`";

@@ -89,6 +89,7 @@ impl Worker {
     ) -> Result<RunRecord, Refusal> {
         let (parts, id) = (&self.parts, &request.id);
         let facts = Facts {
+            edition: baton_protocol::edition::EDITION,
             name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),
             iterations: summary.iterations,

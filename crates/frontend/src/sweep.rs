@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Worker,
-    forks::{Descent, Kinship, LoadedRun},
+    forks::{Descent, Kinship, LoadedRun, Shape},
     runs::check_owner,
     unavailable,
 };
@@ -114,6 +114,11 @@ impl Sweeping<'_> {
     async fn enter(&self, exists: Option<Pins<'_>>, lacking: &[&Member]) -> Result<bool, Refusal> {
         let (&Self { worker, sweep, quote, .. }, is_new) = (self, exists.is_none());
         let common = match exists {
+            Some((record, _)) if record.is_of_other_edition() => {
+                return Err(Refusal::Invalid(
+                    "another release of Baton has begun this sweep; choose another id".into(),
+                ));
+            }
             Some((record, _)) => worker.load_run(&record.run.id, &mut Some(record.status().uid)).await?,
             None => self.pin(lacking).await?,
         };
@@ -148,7 +153,11 @@ impl Sweeping<'_> {
         let mut record = worker.draft(entry, request, self.quote, (&submission, summary, sources)).await?;
         record.facts.request = *digest;
         worker.copy_small_inputs(&mut submission, &record).await?;
-        Ok(LoadedRun { graph: worker.graph_of(&submission).await?, record, submission: Arc::new(submission) })
+        Ok(LoadedRun {
+            shape: Shape::of(&*worker.graph_of(&submission).await?),
+            record,
+            submission: Arc::new(submission),
+        })
     }
 
     /// Returns once the run that has the `member`'s id is durable, unless it is another, or has other pins than the `first`.

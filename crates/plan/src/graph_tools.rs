@@ -22,7 +22,7 @@ pub fn fields_of(schema: &Schema) -> Vec<(String, DataType)> {
 impl crate::Input {
     /// Whether it is a stream, and not just the rejects of one.
     pub fn has_own_batches(&self) -> bool {
-        self.is_stream && self.spec.topic().is_none_or(|topic| topic.rejects_of.is_none())
+        self.is_stream && !self.spec.has_rejects_of_another()
     }
 
     /// Whether its batches arrive as files.

@@ -97,6 +97,7 @@ mod tests {
         let record = RunRecord {
             run: RunKey { id: long(128), generation: MOST },
             facts: Facts {
+                edition: crate::edition::EDITION,
                 name: full(),
                 owner: full(),
                 iterations: MOST,

@@ -24,6 +24,7 @@ pub mod crashes;
 pub mod credit;
 pub mod cuts;
 pub mod delivery;
+pub mod edition;
 pub mod experiments;
 pub mod explanation;
 pub mod failure;

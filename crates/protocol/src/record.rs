@@ -184,6 +184,9 @@ pub struct Facts {
     /// If it reads Kafka topics: that of the one whose batches last longest.
     #[serde(default)]
     pub timetable: Option<Timetable>,
+    /// The [edition](crate::edition) that accepted it, or 0 for any before the fifth.
+    #[serde(default)]
+    pub edition: u32,
 }
 
 /// The worker that holds Loop End.
@@ -529,6 +532,7 @@ pub(crate) mod tests {
     pub(crate) fn led_under(fence: Fence) -> RunRecord {
         let (name, owner, destinations, sources) = Default::default();
         let facts = Facts {
+            edition: crate::edition::EDITION,
             name,
             owner,
             iterations: 9,

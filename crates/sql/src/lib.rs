@@ -154,6 +154,17 @@ impl Workflow {
         &self.sections.inputs
     }
 
+    /// How many iterations run at once.
+    pub fn in_flight(&self) -> u64 {
+        self.sections.in_flight
+    }
+
+    /// The name of each carried table, with those of its key's columns.
+    pub fn carried_keys(&self) -> impl Iterator<Item = (String, Vec<String>)> {
+        let carried = self.sections.tables.iter().filter(|table| table.kind == file::Kind::Carried);
+        carried.map(|table| (table.name.value.to_string(), table.key.iter().map(|it| it.value.to_string()).collect()))
+    }
+
     /// The names of its carried tables and its steps.
     pub fn steps(&self) -> Vec<String> {
         let tables =

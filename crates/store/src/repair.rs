@@ -49,17 +49,16 @@ impl Purpose {
 
 impl Store {
     /// Sees to it that the first machines in reach have these files, which this worker has. They are of one group, and
-    /// [need](Store::needed_copies) the same number of copies. Gives how many
-    /// machines have said that they have them all, not counting members that drain. `is_wanted` is awaited only if a
-    /// file is lacking, and says whether to send it.
+    /// need as many copies each. Gives how many machines have said that they have them all, not counting members that drain.
+    /// `is_wanted` is awaited only if a file is lacking, and says whether to send it.
     pub async fn repair(
         &self,
         run: &RunKey,
-        names: &[FileName],
+        (names, needed): (&[FileName], usize),
         purpose: Purpose,
         is_wanted: impl Future<Output = bool> + Clone,
     ) -> usize {
-        let (members, needed) = (self.local_stores.members(), self.needed_copies(&names[0]));
+        let members = self.local_stores.members();
         let (mut machines, mut complete, mut awaited) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for member in replicas(&members, run, names[0].group) {
             let taken = if complete.len() < needed { machines.len() } else { machines.union(&awaited).count() };

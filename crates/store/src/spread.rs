@@ -91,6 +91,11 @@ impl Store {
         if !name.is_irreplaceable() && name.group != GROUP_WITH_CUTS {
             return DURABLE_COPIES;
         }
+        self.irreplaceable_copies()
+    }
+
+    /// The same for any file that cannot be computed again.
+    pub fn irreplaceable_copies(&self) -> usize {
         let members = self.local_stores.members();
         let staying = members.iter().filter(|member| !member.draining && !member.has_left());
         irreplaceable_copies(staying)

@@ -25,14 +25,14 @@ impl Submission {
         }
     }
 
-    /// Whether the state table at this position can have these saved rows, with any rules in them.
-    pub async fn takes_state(
+    /// Why the state table at this position cannot have these saved rows, with any rules in them, if it cannot.
+    pub async fn objection_to_state(
         &self,
         plans: &Plans,
         turn: Turn,
         (table, rows): (usize, &Bytes),
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Option<String>, Refusal> {
         let (definition, rows) = (self.definition.clone(), GivenRows::Arrow(BASE64_STANDARD.encode(rows)));
-        Ok(plans.dry_runs.run(turn, move || dry_run::state_rows(definition, table, &rows)).await?.is_ok())
+        Ok(plans.dry_runs.run(turn, move || dry_run::state_rows(definition, table, &rows)).await?.err())
     }
 }

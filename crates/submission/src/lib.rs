@@ -23,7 +23,6 @@ mod copies;
 pub mod demand;
 mod derive;
 mod dry_run;
-mod edition;
 mod filters;
 mod given_state;
 mod kept_types;
@@ -43,13 +42,13 @@ mod topics;
 mod tuning;
 mod used_columns;
 
+pub use baton_protocol::edition::EDITION;
 pub use baton_sql::{InputPath, ONLY_STARTS, type_name};
 
 pub use crate::{
     cache::Submissions,
     derive::Basis,
     dry_run::{DRY_RUN_TASK, Summary},
-    edition::EDITION,
     kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::{Captor, Groups},

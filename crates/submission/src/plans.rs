@@ -56,8 +56,8 @@ pub struct Plans {
 pub enum NoPlan {
     /// It is of another edition.
     #[error(
-        "the run was submitted to another release of Baton, in which its workflow may have meant something else; to go on, \
-         fork it at its last version"
+        "the run was submitted to another release of Baton, in which its workflow may have meant something else, so nothing \
+         of it is computed here; a fork can go on from its last version"
     )]
     OtherRelease,
     /// It does not compile here, for this reason.

@@ -250,7 +250,18 @@ impl Definition {
         self.inputs.iter().map(|input| input.rows).sum()
     }
 
-    pub(crate) fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
+    /// Whether this release may compute it. Any other may mean something else here, or nothing.
+    pub fn is_of_this_edition(&self) -> bool {
+        self.edition == EDITION
+    }
+
+    /// The same as this release would read it. That serves to describe a run, and never to compute its rows.
+    pub fn to_describe(&self) -> Self {
+        Self { edition: EDITION, ..self.clone() }
+    }
+
+    /// Its YAML, with no query read yet. Only for a workflow that was accepted.
+    pub fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
         let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);
         let workflow = workflow.with_kept_types(self.kept_types.schemas());
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })

@@ -158,6 +158,11 @@ pub struct CsvOptions {
 }
 
 impl InputSpec {
+    /// Whether its rows are the records that another input could not parse.
+    pub fn has_rejects_of_another(&self) -> bool {
+        self.topic().is_some_and(|topic| topic.rejects_of.is_some())
+    }
+
     /// Whether its rows cannot be read a second time, so that a submission copies them.
     pub fn is_captured(&self) -> bool {
         matches!(self.service, Some(Service::Postgres(_) | Service::Run { .. }))

@@ -1,5 +1,7 @@
 //! `show`.
 
+use std::io::Write;
+
 use anyhow::{Result, ensure};
 use baton_client::{Client, Until};
 use baton_protocol::{
@@ -22,6 +24,9 @@ pub struct Args {
     /// List the offsets of every saved batch of its Kafka topics instead, one a line
     #[arg(long, conflicts_with = "files")]
     cuts: bool,
+    /// Print only its workflow, as a file has it
+    #[arg(long, conflicts_with_all = ["files", "cuts"])]
+    workflow: bool,
 }
 
 pub async fn show(args: Args, format: Format) -> Result<()> {
@@ -32,6 +37,9 @@ pub async fn show(args: Args, format: Format) -> Result<()> {
         return list_cuts(&client, id, format).await;
     }
     let provenance = client.provenance(id, Until::Saved).await?;
+    if args.workflow {
+        return Ok(std::io::stdout().write_all(provenance.workflow.as_bytes())?);
+    }
     format.answer(&provenance, describe(&provenance));
     Ok(())
 }

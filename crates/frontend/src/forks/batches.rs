@@ -23,7 +23,7 @@ impl Worker {
     /// a run has failed is for a preview alone, as a fork is the way to mend it.
     pub(super) async fn inherit_batches(
         &self,
-        LoadedRun { record, submission, graph }: &LoadedRun,
+        LoadedRun { record, submission, shape }: &LoadedRun,
         heir: &Heir<'_>,
         (first, last): (Version, Version),
     ) -> Result<Vec<InheritedBatches>, Refusal> {
@@ -34,13 +34,13 @@ impl Worker {
         let is_kept = |name: &String| needed.contains(&name) && !heir.descent.refresh.contains(name);
         let is_compared = |of: &Digested| match of {
             Digested::Stream { input, .. } => is_kept(input),
-            Digested::All(_) => graph.inputs.iter().any(|input| input.is_stream_of_files() && is_kept(&input.name)),
+            Digested::All(_) => shape.inputs.iter().any(|input| input.is_stream_of_files && is_kept(&input.name)),
         };
-        let kept = Vec::from_iter(graph.inputs.iter().filter(|input| input.has_own_batches() && is_kept(&input.name)));
+        let kept = Vec::from_iter(shape.inputs.iter().filter(|input| input.has_own_batches && is_kept(&input.name)));
         let together = |version: Version, digest: Option<Digest>| {
             let names = Vec::from_iter(kept.iter().map(|input| input.name.as_str()));
             let contents = digest.ok_or_else(|| no_digest(version, &names, heir))?;
-            let all = Digested::All(graph.inputs.iter().map(|input| input.name.clone()).collect());
+            let all = Digested::All(shape.inputs.iter().map(|input| input.name.clone()).collect());
             Ok::<_, Refusal>((all, BatchDigest { contents, writes: None }))
         };
 
@@ -54,7 +54,7 @@ impl Worker {
         self.copy_as_named((&record.run, to), files).await?;
 
         let mut gathered = BTreeMap::<Digested, BatchDigests>::new();
-        let streams = graph.inputs.iter().zip(&submission.inputs).filter(|(input, _)| input.is_stream_of_files());
+        let streams = shape.inputs.iter().zip(&submission.inputs).filter(|(input, _)| input.is_stream_of_files);
         let streams = Vec::from_iter(streams.map(|(input, pinned)| Digested::Stream {
             input: input.name.clone(),
             omitted: pinned.scope.omitted.clone(),
@@ -65,14 +65,14 @@ impl Worker {
                 let read: FailedBatches = self.parts.store.load(&record.run, &[file]).await.map_err(out_of_reach)?;
                 // The first batches of files are part of the submission.
                 digests.extend(streams.iter().cloned().zip(read.streams).filter(|(of, _)| last > 1 && is_compared(of)));
-                if kept.iter().any(|input| !input.is_stream_of_files()) {
+                if kept.iter().any(|input| !input.is_stream_of_files) {
                     digests.push(together(last, Some(read.all))?);
                 }
             } else {
                 let is_inherited = |name: &String| {
                     inherited.iter().any(|it| matches!(&it.of, Digested::Stream { input, .. } if input == name))
                 };
-                if !kept.iter().all(|input| input.is_stream_of_files() && (last == 1 || is_inherited(&input.name))) {
+                if !kept.iter().all(|input| input.is_stream_of_files && (last == 1 || is_inherited(&input.name))) {
                     digests.push(together(last, None)?);
                 }
             }

@@ -54,7 +54,7 @@ impl Worker {
             )),
             refusal => refusal,
         })?;
-        Ok(Checkpoint::new(&computed, &run.graph, self.newest_head(&computed).await?))
+        Ok(Checkpoint::new(&computed, &run.shape, self.newest_head(&computed).await?))
     }
 
     async fn first_checkpoint_of(&self, run: &LoadedRun) -> Result<Checkpoint, Refusal> {
@@ -75,7 +75,7 @@ impl Worker {
     async fn amended_checkpoint(&self, run: &LoadedRun, mut head: Head) -> Result<Checkpoint, Refusal> {
         let (store, record) = (&self.parts.store, &run.record);
         head.pending = amended_back_edge(store, record, &head).await.map_err(out_of_reach)?;
-        Ok(Checkpoint::new(record, &run.graph, head))
+        Ok(Checkpoint::new(record, &run.shape, head))
     }
 
     async fn kept_checkpoint(
@@ -96,7 +96,7 @@ impl Worker {
         pending.truncate(wanted.states as usize);
         let is_whole = pending.len() as u64 == wanted.states;
         let head = Head { version, pending, carried, ..Head::default() };
-        Ok(is_whole.then(|| Checkpoint::new(record, &run.graph, head)))
+        Ok(is_whole.then(|| Checkpoint::new(record, &run.shape, head)))
     }
 
     pub(super) async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {

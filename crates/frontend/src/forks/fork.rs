@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
-use baton_plan::Graph;
 use baton_protocol::{
     checkpoint::{Head, NewTables},
     experiments::Fork,
@@ -11,11 +9,12 @@ use baton_protocol::{
     record::RunRecord,
     view::{Phase, Refusal, RunStatus, Submit},
 };
-use baton_submission::{KeptTypes, ONLY_STARTS};
+use baton_submission::{KeptTypes, ONLY_STARTS, Submission};
+use bytes::Bytes;
 
 use super::{
-    Descent, Kinship, LoadedRun, check_state_size, checkpoints::Wanted, handover::Checkpoint, inherit::Offspring,
-    not_saved, scratch::Scratch,
+    Descent, Kinship, LoadedRun, Shape, check_state_size, checkpoints::Wanted, handover::Checkpoint,
+    inherit::Offspring, not_saved, scratch::Scratch,
 };
 use crate::{Worker, lost_columns::check_queries, unavailable};
 
@@ -49,12 +48,16 @@ impl Worker {
             given.push(self.while_it_fits(submission.state_rows(&parts.plans, self.turn(), (name, rows))).await??);
         }
 
-        let wanted = Wanted { states: parent.graph.in_flight, carried: !parent.graph.carried.is_empty() };
+        let wanted = Wanted { states: parent.shape.in_flight, carried: !parent.shape.carried.is_empty() };
         let checkpoint = self.checkpoint_at(&parent, fork.version, wanted, &fork.owner).await?;
-        let mut checkpoint = checkpoint.for_tables_of(&parent.graph, &child.graph);
+        let mut checkpoint = checkpoint.for_tables_of(&parent.shape, &child.graph);
         for state in &mut checkpoint.head.pending {
             given.iter().for_each(|(table, rows)| state[*table] = rows.clone());
             check_state_size(&child.graph, state)?;
+        }
+        if parent.record.is_of_other_edition() {
+            checkpoint.prove_types(&child.graph);
+            self.check_saved_rules(&child.checked.0, &checkpoint.head.pending).await?;
         }
         super::settings::check_settings(&parent, &child, &fork, &checkpoint.head.pending)?;
         let (mut record, mut submission) = self.inherit(&parent, child, (&entry, quote)).await?;
@@ -62,13 +65,31 @@ impl Worker {
         let mut head = self.take_over(&record, checkpoint).await?;
         head.cuts = self.first_cuts((&parent, fork.version), (&graph, &submission.definition), &fork.refresh).await?;
         if head.new_tables != NewTables::default() && submission.is_outdated_in(fork.version + 1) {
-            let fork = LoadedRun { record: record.clone(), submission: Arc::new(submission.clone()), graph };
+            let (record, submission) = (record.clone(), Arc::new(submission.clone()));
+            let fork = LoadedRun { record, submission, shape: Shape::of(&graph) };
             self.start_new_tables(&fork, &mut head).await?;
         }
         self.begin_with((&record, &mut submission), head).await?;
         let record = self.enter(entry, record, submission, quote).await?;
         let status = self.show_as_asked(&record, digest).await?;
         self.check_parent(&record, (id, uid)).await.map(|()| status)
+    }
+
+    /// The rules in these `states` were written for another release.
+    async fn check_saved_rules(&self, fork: &Submission, states: &[Vec<Bytes>]) -> Result<(), Refusal> {
+        for (position, table) in fork.tables.state.iter().enumerate().filter(|(_, table)| table.is_rule_set) {
+            // A new table has no rows yet.
+            for rows in states.iter().map(|state| &state[position]).filter(|rows| !rows.is_empty()) {
+                let objection = fork.objection_to_state(&self.parts.plans, self.turn(), (position, rows));
+                if let Some(cause) = self.while_it_fits(objection).await?? {
+                    let name = &table.name;
+                    return Err(Refusal::Invalid(format!(
+                        "the rules of `{name}` need mending; give them with `--state {name}=FILE`: {cause}"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a `fork` whose parent only had the id of the run that is meant.
@@ -95,15 +116,20 @@ impl Worker {
             let kinship = Kinship::Fork { given_state: fork.state.keys().cloned().collect(), kept_types };
             self.conceive(parent, request, Descent { kinship, base: fork.version, refresh: refresh.into() })
         };
-        let fit = |old: &Graph, child: &Offspring| check_fit(old, &child.graph, fork.version).map_err(Refusal::Invalid);
+        let fit = |old: &Shape, child: &Offspring| old.check_fit(&child.graph, fork.version).map_err(Refusal::Invalid);
+        if parent.record.is_of_other_edition() {
+            let child = conceive(request, &fork.refresh, parent.submission.definition.kept_types.clone()).await?;
+            return fit(&parent.shape, &child).map(|()| child);
+        }
+        let graph = self.graph_of(&parent.submission).await?;
         let child = conceive(request.clone(), &fork.refresh, KeptTypes::None).await?;
         // A column that `*` only passes on may go, which shows in the output. A new model may do without one.
         let (old, new) = (&*parent.submission, &child.checked.0);
-        let has_new_model = parent.graph.inputs.iter().any(|it| it.spec.is_model && fork.refresh.contains(&it.name));
+        let has_new_model = graph.inputs.iter().any(|it| it.spec.is_model && fork.refresh.contains(&it.name));
         if (&old.definition.workflow, &old.columns) == (&new.definition.workflow, &new.columns) && !has_new_model {
-            check_queries(&parent.graph, &child.graph)?;
+            check_queries(&graph, &child.graph)?;
         }
-        if fit(&parent.graph, &child).is_ok() {
+        if fit(&parent.shape, &child).is_ok() {
             return Ok(child);
         }
         // Its tables keep their types if only the digits of parameters, its own or an ancestor's, would change them. With the
@@ -112,21 +138,21 @@ impl Worker {
         plain.params.retain(|name, _| !definition.params.contains_key(name));
         let unchanged = Submit { workflow: definition.workflow.clone(), params: Default::default(), ..request.clone() };
         let unchanged = conceive(unchanged, &[], KeptTypes::None).await?;
-        fit(&unchanged.graph, &conceive(plain, &fork.refresh, KeptTypes::None).await?)?;
-        let child = conceive(request, &fork.refresh, KeptTypes::of(&parent.graph)).await?;
-        fit(&parent.graph, &child).map(|()| child)
+        fit(&Shape::of(&unchanged.graph), &conceive(plain, &fork.refresh, KeptTypes::None).await?)?;
+        let child = conceive(request, &fork.refresh, KeptTypes::of(&graph)).await?;
+        fit(&parent.shape, &child).map(|()| child)
     }
 
     /// Puts the first rows of the `fork`'s new tables into the `head` that it is to begin with. Their `start` reads the inputs as
     /// they are pinned now, and no epoch that saves a version has those if a refresh comes first.
     async fn start_new_tables(&self, fork: &LoadedRun, head: &mut Head) -> Result<(), Refusal> {
-        let (LoadedRun { record, graph, .. }, base) = (fork, head.version);
+        let (LoadedRun { record, shape, .. }, base) = (fork, head.version);
         let (queries, owner) = (vec![ONLY_STARTS.into()], &*record.facts.owner);
         let scratch = Scratch { parent: fork, base, stops_after: base + 1, queries, refresh: &[], owner };
-        let without_carried = Checkpoint::new(record, graph, Head { carried: Vec::new(), ..head.clone() });
+        let without_carried = Checkpoint::new(record, shape, Head { carried: Vec::new(), ..head.clone() });
         let computed = self.finish_scratch(&scratch, async |_| Ok(without_carried)).await?;
         let started =
-            self.take_over(record, Checkpoint::new(&computed, graph, self.newest_head(&computed).await?)).await?;
+            self.take_over(record, Checkpoint::new(&computed, shape, self.newest_head(&computed).await?)).await?;
         for state in &mut head.pending {
             let new_tables = state.iter_mut().zip(&started.pending[0]).filter(|(table, _)| table.is_empty());
             new_tables.for_each(|(table, rows)| *table = rows.clone());
@@ -139,7 +165,11 @@ impl Worker {
 
 fn request_for(parent: &LoadedRun, fork: &Fork) -> Result<Submit, Refusal> {
     let (record, definition, version) = (&parent.record, &parent.submission.definition, fork.version);
-    if !(record.base_version() + 1..=record.saved_version()).contains(&version) || definition.queries.is_some() {
+    // A fork that an upgrade has stopped before its first version may have outlived its own parent.
+    let is_own_start = record.is_of_other_edition() && version == record.base_version() && version > 0;
+    if !(is_own_start || (record.base_version() + 1..=record.saved_version()).contains(&version))
+        || definition.queries.is_some()
+    {
         return Err(not_saved(record, version));
     } else if record.phase == Phase::Finished && version == record.saved_version() {
         return Err(Refusal::Invalid(format!(
@@ -155,29 +185,4 @@ fn request_for(parent: &LoadedRun, fork: &Fork) -> Result<Submit, Refusal> {
         owner: fork.owner.clone(),
         workers: None,
     })
-}
-
-/// Whether the fork's workflow can go on from a checkpoint of its parent's at this version.
-pub(crate) fn check_fit(parent: &Graph, fork: &Graph, version: u64) -> Result<(), String> {
-    if fork.in_flight != parent.in_flight {
-        return Err(format!("a fork keeps its parent's `in_flight`, which is {}", parent.in_flight));
-    } else if fork.iterations <= version {
-        return Err(format!("`iterations` is {}, and must exceed the version of the fork, {version}", fork.iterations));
-    }
-    let kept = looped_tables(fork);
-    let Some((kind, name, schema, key)) = looped_tables(parent).into_iter().find(|table| !kept.contains(table)) else {
-        return Ok(());
-    };
-    let columns = Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), field.data_type())));
-    Err(format!(
-        "a fork keeps its parent's {kind} table `{name}`, with {}these columns: {}",
-        if key.is_empty() { "" } else { "the same key and " },
-        columns.join(", ")
-    ))
-}
-
-/// The kind, the name, the columns and the key of each table that goes round the loop.
-fn looped_tables(graph: &Graph) -> Vec<(&str, &str, &SchemaRef, &[usize])> {
-    let state = graph.state.iter().map(|table| ("state", &*table.name, &table.schema, &[][..]));
-    state.chain(graph.carried.iter().map(|table| ("carried", &*table.name, &table.schema, &*table.key))).collect()
 }

@@ -1,7 +1,8 @@
 //! Makes a checkpoint of one run the beginning of another. The new run gets files of its own, so it outlives the old one.
 
+use baton_columns::Batch;
 use baton_host::in_place;
-use baton_plan::Graph;
+use baton_plan::{CarriedTable, Graph};
 use baton_protocol::{
     Version,
     checkpoint::{CarriedBatch, FileName, Head, NewTables, RunKey},
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 
-use super::out_of_reach;
+use super::{Shape, out_of_reach};
 use crate::Worker;
 
 const FILES_AT_ONCE: usize = 8;
@@ -26,15 +27,23 @@ pub(crate) struct Checkpoint {
     holder: RunKey,
     /// For each carried table of those files: its position in the new run, unless that has no use for it.
     pub carried_to: Vec<Option<usize>>,
+    /// The new run's carried tables, if only the rows can show that they had the same types.
+    unproven: Vec<CarriedTable>,
 }
 
 impl Checkpoint {
-    pub fn new(holder: &RunRecord, graph: &Graph, head: Head) -> Self {
-        Self { head, holder: holder.run.clone(), carried_to: (0..graph.carried.len()).map(Some).collect() }
+    pub fn new(holder: &RunRecord, shape: &Shape, head: Head) -> Self {
+        let carried_to = (0..shape.carried.len()).map(Some).collect();
+        Self { head, holder: holder.run.clone(), carried_to, unproven: Vec::new() }
+    }
+
+    /// Has the carried rows refused unless they have the types of these tables.
+    pub fn prove_types(&mut self, graph: &Graph) {
+        self.unproven.clone_from(&graph.carried);
     }
 
     /// The same for a workflow that has all tables of the `old` one, in any order, and perhaps more.
-    pub fn for_tables_of(mut self, old: &Graph, new: &Graph) -> Self {
+    pub fn for_tables_of(mut self, old: &Shape, new: &Graph) -> Self {
         let from = Vec::from_iter(new.state.iter().map(|table| old.state.iter().position(|it| it.name == table.name)));
         for state in &mut self.head.pending {
             *state = from.iter().map(|from| from.map_or_else(Bytes::new, |from| state[from].clone())).collect();
@@ -56,8 +65,23 @@ impl Checkpoint {
         let taken = Vec::from_iter(until_then.filter_map(|it| {
             Some(CarriedBatch { table: self.carried_to[it.table]?, version: it.version.min(base), ..it })
         }));
+        for batch in &taken {
+            self.unproven.get(batch.table).map(|table| check_types(table, batch)).transpose()?;
+        }
         Ok((!taken.is_empty()).then(|| stored::encode(&taken)))
     }
+}
+
+fn check_types(table: &CarriedTable, saved: &CarriedBatch) -> Result<(), Refusal> {
+    let rows = Batch::decode(saved.rows.clone()).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    let types = Vec::from_iter(rows.columns().iter().map(|column| column.data_type()));
+    if types.iter().copied().eq(table.schema.fields().iter().map(|field| field.data_type())) {
+        return Ok(());
+    }
+    let (name, types) = (&table.name, Vec::from_iter(types.iter().map(ToString::to_string)).join(", "));
+    Err(Refusal::Invalid(format!(
+        "a fork keeps its parent's carried table `{name}`, with columns of these types: {types}"
+    )))
 }
 
 impl Worker {

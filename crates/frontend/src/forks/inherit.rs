@@ -131,7 +131,7 @@ impl Worker {
             sources: _,
             // These follow from the child's own request.
             name: _, owner: _, iterations: _, submitted_at_ms: _, request: _, destinations: _, settings: _, parent: _,
-            stops_after: _, timetable: _, revocation: _,
+            stops_after: _, timetable: _, revocation: _, edition: _,
         } = facts;
         // The functions below pass on those that the parent has not come to. The others end with its first checkpoint.
         let Inheritance { sweep, refreshes: _, cuts: _, batches: _, head: _, given_state: _, lender: _, parent: _ } =
@@ -199,9 +199,9 @@ impl Worker {
         given: &[String],
     ) -> Result<Amendments, Refusal> {
         let (base, to) = (heir.descent.base, &heir.record.run);
-        let versions = base + 1..=heir.record.facts.stops_after.unwrap_or(base) + parent.graph.in_flight;
+        let versions = base + 1..=heir.record.facts.stops_after.unwrap_or(base) + parent.shape.in_flight;
         let inherit = |amendment: Amendment| {
-            let name = &parent.graph.state[amendment.table].name;
+            let name = &parent.shape.state[amendment.table].name;
             let table = heir.graph.state.iter().position(|table| table.name == *name)?;
             // No user's id has a slash, so the heir's own amendments can have any.
             let id = if amendment.id.contains('/') {
@@ -241,10 +241,9 @@ impl Worker {
         }
         // If it needs more of one than can still be pinned, it would pause there for good.
         for old in &recent {
-            let [in_parent, position] = [&*parent.graph, graph].map(|graph| {
-                let position = graph.inputs.iter().position(|input| input.name == old.shown.input);
-                position.expect("a fork keeps its parent's inputs")
-            });
+            let in_parent = parent.shape.inputs.iter().position(|input| input.name == old.shown.input);
+            let position = graph.inputs.iter().position(|input| input.name == old.shown.input);
+            let (in_parent, position) = in_parent.zip(position).expect("a fork keeps its parent's inputs");
             if !parent.submission.inputs[in_parent].covers(&submission.inputs[position]) {
                 let mut basis = submission.clone();
                 self.take_over_refresh((&mut basis, position), from, old).await?;

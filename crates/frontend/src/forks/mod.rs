@@ -6,6 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `fork` | a user's fork |
+//! | `shape` | what it must know of its parent's workflow, which may be of an earlier release |
 //! | `settings` | which parameters it can change |
 //! | `questions` | queries about one version: previews, and the way of a row that is not in a sink |
 //! | `checkpoints` | a run's checkpoint after any saved version, be it kept or computed again |
@@ -22,6 +23,7 @@ mod inherit;
 mod questions;
 mod scratch;
 mod settings;
+mod shape;
 
 use std::sync::Arc;
 
@@ -41,8 +43,8 @@ use bytes::Bytes;
 pub use self::questions::{KeyPath, Question};
 pub(crate) use self::{
     checkpoints::Wanted,
-    fork::check_fit,
     inherit::{Descent, Kinship},
+    shape::Shape,
 };
 use crate::{Worker, unavailable};
 
@@ -53,7 +55,7 @@ pub(crate) type Checked = (Submission, Summary, Sources);
 pub(crate) struct LoadedRun {
     pub record: RunRecord,
     pub submission: Arc<Submission>,
-    pub graph: Arc<Graph>,
+    pub shape: Shape,
 }
 
 impl Worker {
@@ -63,11 +65,18 @@ impl Worker {
         let record = self.meant(&entry, id, uid).await?.clone();
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
         let submission = self.parts.submissions.load(&record).await.map_err(Refusal::Unavailable)?;
-        Ok(LoadedRun { graph: self.graph_of(&submission).await?, record, submission })
+        let shape = if record.is_of_other_edition() {
+            let submission = submission.clone();
+            self.compute(move || Shape::as_stored(&submission)).await??
+        } else {
+            Shape::of(&*self.graph_of(&submission).await?)
+        };
+        Ok(LoadedRun { record, submission, shape })
     }
 
+    /// One of another edition is refused.
     pub(crate) async fn graph_of(&self, submission: &Submission) -> Result<Arc<Graph>, Refusal> {
-        self.compile(submission).await?.map_err(|error| match error {
+        self.compile(&submission.definition).await?.map_err(|error| match error {
             NoPlan::NoRoom(_) => Refusal::Unavailable(error.to_string()),
             NoPlan::OtherRelease | NoPlan::Invalid(_) => Refusal::Invalid(error.to_string()),
         })

@@ -65,7 +65,7 @@ impl Worker {
         Question { version, queries, refresh, asker, mut uid }: Question,
     ) -> Result<String, Refusal> {
         let parent = &self.load_run(id, &mut uid).await?;
-        let (record, graph) = (&parent.record, &parent.graph);
+        let (record, graph) = (&parent.record, &self.graph_of(&parent.submission).await?);
         let newest = if record.phase == Phase::Failed { record.reached_version() + 1 } else { record.saved_version() };
         let version = version.unwrap_or(record.saved_version().max(record.base_version() + 1));
         if !(record.base_version() + 1..=newest).contains(&version) || record.facts.stops_after.is_some() {
@@ -106,10 +106,8 @@ impl Worker {
     ) -> Result<KeyPath, Refusal> {
         let run = self.load_run(id, &mut Some(uid.into())).await?;
         let omitted = Vec::from_iter(run.submission.inputs.iter().map(|input| input.scope.omitted.clone()));
-        self.compute(move || {
-            describe(&run.graph, &run.graph.key_path(run.graph.sinks[sink].from, key), &omitted, is_careful)
-        })
-        .await
+        let graph = self.graph_of(&run.submission).await?;
+        self.compute(move || describe(&graph, &graph.key_path(graph.sinks[sink].from, key), &omitted, is_careful)).await
     }
 }
 

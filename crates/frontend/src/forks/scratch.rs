@@ -13,7 +13,7 @@ use baton_protocol::{
     record::RunRecord,
     view::{Phase, Refusal, Submit},
 };
-use baton_submission::{EDITION, ONLY_STARTS};
+use baton_submission::{EDITION, NoPlan, ONLY_STARTS};
 use tokio::time::{sleep, timeout};
 
 use super::{Descent, Kinship, LoadedRun, handover::Checkpoint};
@@ -50,6 +50,9 @@ impl Worker {
     ) -> Result<RunRecord, Refusal> {
         let Scratch { parent, base, stops_after, ref queries, refresh, owner } = *scratch;
         let (parts, definition) = (&self.parts, &parent.submission.definition);
+        if parent.record.is_of_other_edition() {
+            return Err(Refusal::Invalid(NoPlan::OtherRelease.to_string()));
+        }
         let only_starts = *queries == [ONLY_STARTS];
         // What is read anew may differ each time.
         let nonce = (only_starts || !refresh.is_empty()).then(|| parts.fleet.host.runtime.random());

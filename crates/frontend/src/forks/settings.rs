@@ -16,8 +16,8 @@ pub(super) fn check_settings(
     states: &[Vec<Bytes>],
 ) -> Result<(), Refusal> {
     let (old, new) = (&parent.submission.definition.params, &child.checked.0.definition.params);
-    let is_state = |name: &String| parent.graph.state.iter().any(|table| table.name == *name);
-    let is_taken_over = |name: &String| is_state(name) || parent.graph.carried.iter().any(|table| table.name == *name);
+    let is_state = |name: &String| parent.shape.state.iter().any(|table| table.name == *name);
+    let is_taken_over = |name: &String| is_state(name) || parent.shape.carried.iter().any(|table| table.name == *name);
     for (param, tables) in &child.graph.start_params {
         let is_changed = fork.params.contains_key(param) && old.get(param) != new.get(param);
         let Some(table) = tables.iter().find(|table| !fork.state.contains_key(*table)) else { continue };

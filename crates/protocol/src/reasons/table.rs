@@ -131,7 +131,7 @@ pub const KINDS: &[Kind] = &[
     Kind {
         code: "other_release",
         wordings: &["it was submitted to another release", "halted: …the workflow was accepted by another release"],
-        advice: "Submit it again under another id.",
+        advice: "[Fork it](operations.md#upgrading), by the commands that it gives.",
     },
     Kind {
         code: "recovered",
