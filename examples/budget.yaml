@@ -14,7 +14,7 @@ loop:
 state:
   bar:
     start: SELECT 300.0 AS cutoff
-    next: SELECT cutoff + $gain * greatest(-100, least(100, (n - $target) * 100 / $target)) FROM bar, load
+    next: SELECT cutoff + $gain * greatest(-100, least(100, (n - $target) * 100 // $target)) FROM bar, load
   rules:
     start: >
       SELECT * FROM (VALUES
@@ -24,7 +24,7 @@ state:
       ) AS r(rule_id, predicate, weight)
 
 steps:
-  scored: SELECT claim_id, rule_score(rules) + amount_cents / 5000 AS score FROM claims
+  scored: SELECT claim_id, rule_score(rules) + amount_cents // 5000 AS score FROM claims
   flagged: SELECT claim_id, score FROM scored, bar WHERE score > cutoff
   load: SELECT count(*) AS n FROM flagged
   queue: SELECT claim_id, score FROM flagged WHERE $last ORDER BY score DESC, claim_id LIMIT $target

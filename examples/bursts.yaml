@@ -13,9 +13,9 @@ state:
     start: SELECT 7 AS width, 0 AS shift
     next: SELECT 5 + (width + 2) % 9 AS width, (shift + 3) % 7 AS shift FROM search
   alarm:
-    start: SELECT DISTINCT holder_age / 10 AS decade, 1500 AS percent FROM policies
+    start: SELECT DISTINCT holder_age // 10 AS decade, 1500 AS percent FROM policies
     next: >
-      SELECT a.decade, a.percent + coalesce(greatest(-40, least(40, l.bursts * 8000 / l.windows - 40)), 0)
+      SELECT a.decade, a.percent + coalesce(greatest(-40, least(40, l.bursts * 8000 // l.windows - 40)), 0)
       FROM alarm a LEFT JOIN decade_load l ON l.decade = a.decade
 
 carry:
@@ -27,14 +27,14 @@ carry:
 
 steps:
   windows: >
-    SELECT c.policy_id, (c.day + s.shift) / s.width AS slot, count(*) AS claims, sum(c.amount_cents) AS cents,
+    SELECT c.policy_id, (c.day + s.shift) // s.width AS slot, count(*) AS claims, sum(c.amount_cents) AS cents,
            max(c.report_delay_days) AS longest_delay, min(c.day) AS first_day
-    FROM claims c CROSS JOIN search s GROUP BY c.policy_id, (c.day + s.shift) / s.width
+    FROM claims c CROSS JOIN search s GROUP BY c.policy_id, (c.day + s.shift) // s.width
   judged: >
     SELECT w.*, a.decade, w.claims >= 2 AND w.cents * 100 > p.premium_cents * a.percent AS is_burst
     FROM windows w
     JOIN policies p ON p.policy_id = w.policy_id
-    JOIN alarm a ON a.decade = p.holder_age / 10
+    JOIN alarm a ON a.decade = p.holder_age // 10
   decade_load: >
     SELECT decade, count(*) AS windows, sum(CASE WHEN is_burst THEN 1 ELSE 0 END) AS bursts FROM judged GROUP BY decade
   alarmed: >

@@ -14,7 +14,7 @@ state:
     next: >
       SELECT greatest(1, w.per_day + CASE WHEN m.missed_delay > m.false_delay THEN 1 ELSE -1 END) AS per_day,
              greatest(1, w.per_item + CASE WHEN m.missed_items > m.false_items THEN 1 ELSE -1 END) AS per_item,
-             w.percent + greatest(-3, least(3, m.flagged * 300 / m.claims - 3)) AS percent
+             w.percent + greatest(-3, least(3, m.flagged * 300 // m.claims - 3)) AS percent
       FROM weights w CROSS JOIN mistakes m
 
 carry:
@@ -22,7 +22,7 @@ carry:
     key: [payee]
     start: SELECT DISTINCT payee, CAST(0 AS BIGINT) AS doubt FROM payments
     update: >
-      SELECT t.payee, least(60, (3 * t.doubt + 1000 * f.flags / f.claims) / 4)
+      SELECT t.payee, least(60, (3 * t.doubt + 1000 * f.flags // f.claims) // 4)
       FROM trust t JOIN payee_flags f ON f.payee = t.payee
 
 steps:
@@ -31,10 +31,10 @@ steps:
            CASE WHEN c.channel = 'web' OR (c.channel = 'app' AND c.claim_id % 3 = 0) THEN -1 ELSE c.provider_id END AS payee
     FROM claims c LEFT JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT p.*, p.amount_cents / 1000 + w.per_day * p.report_delay_days + w.per_item * p.line_items
+    SELECT p.*, p.amount_cents // 1000 + w.per_day * p.report_delay_days + w.per_item * p.line_items
                 + CASE WHEN p.sanctioned THEN 200 ELSE 0 END AS score
     FROM payments p CROSS JOIN weights w
-  usual: SELECT payee, sum(score) / count(*) AS usual_score, count(*) AS claims FROM scored GROUP BY payee
+  usual: SELECT payee, sum(score) // count(*) AS usual_score, count(*) AS claims FROM scored GROUP BY payee
   judged: >
     SELECT s.*, u.usual_score, u.claims, s.score * 100 > u.usual_score * (w.percent - t.doubt) AS is_flagged
     FROM scored s JOIN usual u ON u.payee = s.payee JOIN trust t ON t.payee = s.payee CROSS JOIN weights w
@@ -56,7 +56,7 @@ steps:
     FROM flagged
   shortlist: >
     SELECT r.*, f.providers FROM ranked r JOIN payee_flags f ON f.payee = r.payee
-    WHERE r.place <= least(100, f.flags / 50)
+    WHERE r.place <= least(100, f.flags // 50)
 
 sinks:
   review_queue: {from: shortlist, order_by: [payee, place]}

@@ -25,7 +25,7 @@ state:
     next: >
       SELECT rule_id, predicate, weight FROM (
         SELECT r.rule_id, r.predicate,
-               (3 * r.weight + coalesce(300 * e.frauds / (e.hits + 5), r.weight)) / 4 AS weight,
+               (3 * r.weight + coalesce(300 * e.frauds // (e.hits + 5), r.weight)) // 4 AS weight,
                row_number() OVER (ORDER BY r.weight, r.rule_id) AS weakness
         FROM rules r LEFT JOIN rule_record e ON e.rule_id = r.rule_id
       ) AS reweighed WHERE weakness > 3
@@ -34,7 +34,7 @@ state:
   bar:
     start: SELECT 110 AS cutoff
     next: >
-      SELECT b.cutoff + greatest(-8, least(8, w.flagged * 800 / w.claims - 8)) FROM bar b CROSS JOIN workload w
+      SELECT b.cutoff + greatest(-8, least(8, w.flagged * 800 // w.claims - 8)) FROM bar b CROSS JOIN workload w
 
 steps:
   facts: >
@@ -56,7 +56,7 @@ steps:
     SELECT region, specialty, amount_cents, report_delay_days, rule_score(rules) AS score FROM audited WHERE confirmed_fraud
   missed: >
     SELECT f.region, f.specialty, count(*) AS misses,
-           sum(f.amount_cents) / count(*) AS mean_cents, sum(f.report_delay_days) / count(*) AS mean_delay
+           sum(f.amount_cents) // count(*) AS mean_cents, sum(f.report_delay_days) // count(*) AS mean_delay
     FROM frauds f CROSS JOIN bar b WHERE f.score <= b.cutoff AND f.region % 8 = $iteration % 8
     GROUP BY f.region, f.specialty
   proposals: >

@@ -12,7 +12,7 @@ state:
   tolerance:
     start: SELECT DISTINCT specialty, 600 AS percent FROM providers
     next: >
-      SELECT t.specialty, t.percent + coalesce(greatest(-10, least(10, s.outliers * 500 / s.claims - 10)), 0)
+      SELECT t.specialty, t.percent + coalesce(greatest(-10, least(10, s.outliers * 500 // s.claims - 10)), 0)
       FROM tolerance t LEFT JOIN by_specialty s ON s.specialty = t.specialty
 
 carry:
@@ -21,7 +21,7 @@ carry:
     start: >
       SELECT diagnosis_code, specialty, CAST(120000 AS BIGINT) AS fair_cents FROM billed GROUP BY diagnosis_code, specialty
     update: >
-      SELECT diagnosis_code, specialty, (ordinary_cents + 5 * fair_cents) / (ordinary + 5) FROM by_code
+      SELECT diagnosis_code, specialty, (ordinary_cents + 5 * fair_cents) // (ordinary + 5) FROM by_code
 
 steps:
   billed: >
@@ -48,7 +48,7 @@ steps:
            sum(amount_cents - fair_cents) AS excess_cents, bool_or(unwitnessed) AS any_unwitnessed
     FROM priced WHERE is_outlier GROUP BY licence HAVING count(*) >= 3
   worst: >
-    SELECT o.*, s.claims, o.outliers * 1000 / s.claims AS per_thousand
+    SELECT o.*, s.claims, o.outliers * 1000 // s.claims AS per_thousand
     FROM overbilling o JOIN licence_size s ON s.licence = o.licence
     ORDER BY per_thousand DESC, o.licence LIMIT 200
   dearest_codes: >

@@ -14,7 +14,7 @@ carry:
 steps:
   waiting: >
     SELECT claim_id, policy_id, provider_id, region, amount_cents, notes FROM claims c
-    WHERE claim_id NOT IN (SELECT claim_id FROM reviewed) AND amount_cents > (SELECT floor_cents FROM plan) / 2
+    WHERE claim_id NOT IN (SELECT claim_id FROM reviewed) AND amount_cents > (SELECT floor_cents FROM plan) // 2
   peers: >
     SELECT o.* FROM waiting o WHERE o.amount_cents > 1.5 * (SELECT avg(amount_cents) FROM waiting p WHERE p.provider_id = o.provider_id)
   running: SELECT *, sum(amount_cents) OVER (PARTITION BY region ORDER BY amount_cents DESC, claim_id) AS spent FROM peers

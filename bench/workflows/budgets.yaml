@@ -9,7 +9,7 @@ state:
 steps:
   scored: >
     SELECT c.claim_id, CASE WHEN c.claim_id % 3 = 0 THEN -1 ELSE c.region END AS desk, c.amount_cents,
-           c.amount_cents / 10 + 100 * (w.per_day * c.report_delay_days + w.per_item * c.line_items) AS score
+           c.amount_cents // 10 + 100 * (w.per_day * c.report_delay_days + w.per_item * c.line_items) AS score
     FROM claims c CROSS JOIN weights w
   queued: >
     SELECT desk, sum(amount_cents) OVER w AS spent, lag(score) OVER w - score AS gap, dense_rank() OVER w AS level

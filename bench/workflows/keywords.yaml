@@ -13,7 +13,7 @@ state:
         (5, 'substr(diagnosis_code, 1, 1) IN (''S'', ''T'')', 20), (6, 'strpos(notes, ''lawyer'') > 0', 25),
         (7, 'report_delay_days > 30', 40)) AS r(rule_id, predicate, weight)
     next: >
-      SELECT r.rule_id, r.predicate, (r.weight + coalesce(1000 * h.frauds / h.hits, 0)) / 2
+      SELECT r.rule_id, r.predicate, (r.weight + coalesce(1000 * h.frauds // h.hits, 0)) // 2
       FROM rules r LEFT JOIN record h ON h.rule_id = r.rule_id
 steps:
   scored: SELECT claim_id, region, amount_cents, rule_score(rules) AS score FROM claims

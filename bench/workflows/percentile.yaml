@@ -11,7 +11,7 @@ state:
 steps:
   scored: >
     SELECT c.claim_id, CASE WHEN c.claim_id % 3 = 0 THEN -1 ELSE c.region END AS desk, c.confirmed_fraud,
-           c.amount_cents / 1000 + w.per_day * c.report_delay_days + w.per_item * c.line_items AS score
+           c.amount_cents // 1000 + w.per_day * c.report_delay_days + w.per_item * c.line_items AS score
     FROM claims c CROSS JOIN weights w
   ranked: SELECT *, percent_rank() OVER (PARTITION BY desk ORDER BY score) AS standing FROM scored
   desks: >

@@ -18,13 +18,13 @@ state:
         (3, 'diagnosis_code LIKE ''Z%'' AND line_items >= 10', 30),
         (4, 'sanctioned AND NOT (channel = ''agent'' OR amount_cents < 80000)', 45),
         (5, 'specialty LIKE ''%shop'' AND claim_type NOT IN (''collision'', ''glass'') AND amount_cents > 300000', 25),
-        (6, 'holder_age NOT BETWEEN 25 AND 75 AND amount_cents / line_items > 250000', 15),
+        (6, 'holder_age NOT BETWEEN 25 AND 75 AND amount_cents // line_items > 250000', 15),
         (7, 'substr(diagnosis_code, 2, 3) = ''000'' AND report_delay_days > 3 * line_items + 30', 20),
         (8, 'coalesce(prior_claims, 0) >= 4 AND amount_cents > 5 * premium_cents', 25)
       ) AS seed(rule_id, predicate, weight)
     next: |
       SELECT b.rule_id, b.predicate,
-             CASE WHEN r.hits IS NULL THEN b.weight ELSE (3 * b.weight + 10 + 90 * r.frauds / r.hits) / 4 END
+             CASE WHEN r.hits IS NULL THEN b.weight ELSE (3 * b.weight + 10 + 90 * r.frauds // r.hits) // 4 END
       FROM book b LEFT JOIN record r ON r.rule_id = b.rule_id
       WHERE r.hits IS NULL OR r.hits < 30 OR r.frauds * 25 >= r.hits
       UNION ALL
@@ -46,15 +46,15 @@ steps:
     WITH fired AS (SELECT unnest(rules_hit(book)) AS rule_id, confirmed_fraud FROM files WHERE confirmed_fraud IS NOT NULL)
     SELECT rule_id, count(*) AS hits, sum(CAST(confirmed_fraud AS INT)) AS frauds FROM fired GROUP BY rule_id
   segments: |
-    SELECT claim_type, specialty, least(amount_cents / 150000, 4) AS band,
+    SELECT claim_type, specialty, least(amount_cents // 150000, 4) AS band,
            count(*) AS audited, count(*) FILTER (WHERE confirmed_fraud) AS missed
     FROM marked WHERE NOT referred AND confirmed_fraud IS NOT NULL
-    GROUP BY claim_type, specialty, least(amount_cents / 150000, 4)
+    GROUP BY claim_type, specialty, least(amount_cents // 150000, 4)
   proposals: |
     SELECT concat('claim_type = ''', claim_type, ''' AND specialty IN (''', specialty, ''', ''other'') AND ',
                   'amount_cents BETWEEN ', band * 150000, ' AND ', band * 150000 + 299999,
                   ' AND (report_delay_days > 14 OR line_items > 6)') AS predicate,
-           1000 * missed / (audited + 20) AS lift
+           1000 * missed // (audited + 20) AS lift
     FROM segments WHERE missed > 0
   gap: |
     SELECT p.predicate FROM proposals p LEFT JOIN book b ON b.predicate = p.predicate

@@ -20,6 +20,6 @@ steps:
   by_specialty: SELECT specialty, count(DISTINCT policy_id) AS policies FROM large GROUP BY specialty
   narrow: >
     SELECT * FROM by_provider WHERE claims >= 20 AND mean_cents > (SELECT avg(mean_cents) FROM by_provider)
-    ORDER BY policies * 1000 / claims, provider_id LIMIT 200
+    ORDER BY policies * 1000 // claims, provider_id LIMIT 200
 sinks:
   review_queue: {from: narrow, order_by: [provider_id]}

@@ -33,11 +33,11 @@ steps:
            CAST(confirmed_fraud AS INT) - p_fraud AS gradient, p_fraud * (1 - p_fraud) AS hessian
     FROM predicted WHERE confirmed_fraud IS NOT NULL
   melted: |
-    SELECT 'amount_cents' AS feature, amount_cents / 50000 * 50000 AS bin, gradient, hessian FROM residuals
-    UNION ALL SELECT 'report_delay_days', report_delay_days / 6 * 6, gradient, hessian FROM residuals
-    UNION ALL SELECT 'line_items', line_items / 2 * 2, gradient, hessian FROM residuals
-    UNION ALL SELECT 'tenure_days', tenure_days / 60 * 60, gradient, hessian FROM residuals
-    UNION ALL SELECT 'years_licensed', years_licensed / 2 * 2, gradient, hessian FROM residuals
+    SELECT 'amount_cents' AS feature, amount_cents // 50000 * 50000 AS bin, gradient, hessian FROM residuals
+    UNION ALL SELECT 'report_delay_days', report_delay_days // 6 * 6, gradient, hessian FROM residuals
+    UNION ALL SELECT 'line_items', line_items // 2 * 2, gradient, hessian FROM residuals
+    UNION ALL SELECT 'tenure_days', tenure_days // 60 * 60, gradient, hessian FROM residuals
+    UNION ALL SELECT 'years_licensed', years_licensed // 2 * 2, gradient, hessian FROM residuals
   histogram: |
     SELECT feature, bin, sum(gradient) AS g, sum(hessian) AS h FROM melted GROUP BY 1, 2
   halves: |

@@ -26,14 +26,14 @@ steps:
     SELECT c.claim_id, c.region, c.amount_cents, c.confirmed_fraud,
            CASE WHEN c.amount_cents < 50000 THEN 'S' WHEN c.amount_cents < 150000 THEN 'M'
                 WHEN c.amount_cents < 400000 THEN 'L' WHEN c.amount_cents < 800000 THEN 'XL' ELSE 'XXL' END AS size_band,
-           LEAST(c.report_delay_days / 10, 6) AS lateness,
+           LEAST(c.report_delay_days // 10, 6) AS lateness,
            (CASE WHEN v.sanctioned THEN 200 ELSE 0 END) + (CASE WHEN p.tenure_days < 120 THEN 60 ELSE 0 END)
              + 5 * c.line_items AS extra
     FROM claims c JOIN policies p ON (p.policy_id = c.policy_id) JOIN providers v ON (v.provider_id = c.provider_id)
   fresh: >-
     SELECT * FROM pool WHERE claim_id NOT IN (SELECT claim_id FROM queued)
   estimated: >-
-    SELECT f.*, 1000 * s.frauds / s.answers + f.extra + b.bias AS permille, s.answers AS support
+    SELECT f.*, 1000 * s.frauds // s.answers + f.extra + b.bias AS permille, s.answers AS support
     FROM fresh f
     JOIN scorecard s ON (s.size_band = f.size_band AND s.lateness = f.lateness)
     JOIN region_bias b ON (b.region = f.region)
@@ -54,7 +54,7 @@ steps:
     SELECT size_band, lateness, COUNT(confirmed_fraud) AS answers, SUM(CASE WHEN confirmed_fraud THEN 1 ELSE 0 END) AS frauds
     FROM asked GROUP BY size_band, lateness
   remaining: >-
-    SELECT size_band, COUNT(*) AS claims, SUM(amount_cents * permille / 1000) AS cents_at_risk FROM estimated GROUP BY size_band
+    SELECT size_band, COUNT(*) AS claims, SUM(amount_cents * permille // 1000) AS cents_at_risk FROM estimated GROUP BY size_band
 sinks:
   review_queue: {from: asked, order_by: [region, claim_id]}
   exposure: {from: remaining, order_by: [size_band]}

@@ -10,7 +10,7 @@ state:
   limits:
     start: SELECT DISTINCT claim_type, 3 AS days, 300 AS percent, 10000 AS floor_cents FROM claims
     next: >
-      SELECT l.claim_type, l.days, l.percent + coalesce(greatest(-20, least(20, t.flagged * 4000 / t.claims - 20)), 0), l.floor_cents + 200
+      SELECT l.claim_type, l.days, l.percent + coalesce(greatest(-20, least(20, t.flagged * 4000 // t.claims - 20)), 0), l.floor_cents + 200
       FROM limits l LEFT JOIN type_load t ON t.claim_type = l.claim_type
 steps:
   material: >

@@ -12,8 +12,8 @@ state:
     start: SELECT DISTINCT specialty, 450000 AS default_limit FROM providers
     next: >
       SELECT d.specialty,
-             CASE WHEN s.alert_rate > 0.02 THEN d.default_limit * 102 / 100
-                  WHEN s.alert_rate < 0.01 THEN d.default_limit * 98 / 100
+             CASE WHEN s.alert_rate > 0.02 THEN d.default_limit * 102 // 100
+                  WHEN s.alert_rate < 0.01 THEN d.default_limit * 98 // 100
                   ELSE d.default_limit END
       FROM specialty_defaults d LEFT JOIN specialty_stats s ON s.specialty = d.specialty
 carry:
@@ -22,7 +22,7 @@ carry:
     start: SELECT provider_id, 200000 AS limit_cents, 0 AS strikes FROM providers WHERE sanctioned
     update: >
       SELECT provider_id,
-             GREATEST(50000, LEAST(2000000, current_limit + 2000 * false_alarms / audits * 10 - 30000 * missed / audits)),
+             GREATEST(50000, LEAST(2000000, current_limit + 2000 * false_alarms // audits * 10 - 30000 * missed // audits)),
              strikes + CASE WHEN missed > false_alarms THEN 1 ELSE 0 END
       FROM provider_stats WHERE audits >= 5 AND missed + false_alarms > 0
 steps:
@@ -33,7 +33,7 @@ steps:
            c.amount_cents * (CASE WHEN po.prior_claims >= 5 THEN 150 WHEN po.prior_claims >= 3 THEN 125
                                   WHEN po.tenure_days < 90 THEN 140 ELSE 100 END
                              + CASE WHEN c.report_delay_days > 45 THEN 60 WHEN c.report_delay_days > 20 THEN 25 ELSE 0 END)
-             / 100 AS adjusted_cents
+             // 100 AS adjusted_cents
     FROM claims c
     JOIN providers pr ON pr.provider_id = c.provider_id
     JOIN specialty_defaults d ON d.specialty = pr.specialty

@@ -16,8 +16,8 @@ state:
 
 steps:
   placed: >
-    SELECT c.claim_id, ln(c.amount_cents * 1.0) AS y, p.holder_age / 5 AS age_knot, (p.holder_age % 5) / 5.0 AS age_part,
-           least(c.report_delay_days, 60) / 4 AS delay_knot, (least(c.report_delay_days, 60) % 4) / 4.0 AS delay_part
+    SELECT c.claim_id, ln(c.amount_cents * 1.0) AS y, p.holder_age // 5 AS age_knot, (p.holder_age % 5) / 5.0 AS age_part,
+           least(c.report_delay_days, 60) // 4 AS delay_knot, (least(c.report_delay_days, 60) % 4) / 4.0 AS delay_part
     FROM claims c JOIN policies p USING (policy_id)
   residuals: >
     SELECT placed.*, y - (a0.height * (1 - age_part) + a1.height * age_part) - (d0.height * (1 - delay_part) + d1.height * delay_part) AS r

@@ -27,7 +27,7 @@ steps:
     SELECT avg(surplus) AS g0, avg(surplus * phone) AS g_phone, avg(surplus * size) AS g_size, avg(surplus * tenure) AS g_tenure,
            avg(seen - z * surplus) AS g_shape, sum(seen * (log_shape + z - log_t) - exp(z)) AS likelihood
     FROM hazards
-  by_week: SELECT day / 7 AS week, avg(surplus) AS lateness, stddev(surplus) AS spread FROM hazards WHERE $last GROUP BY day / 7
+  by_week: SELECT day // 7 AS week, avg(surplus) AS lateness, stddev(surplus) AS spread FROM hazards WHERE $last GROUP BY day // 7
 
 sinks:
   fit: {from: slopes}

@@ -15,12 +15,12 @@ state:
     start: SELECT DISTINCT claim_type, 1.0 AS factor FROM claims
     next: SELECT claim_type, factor * sqrt(0.125 * total / weight) FROM type_factors JOIN by_type USING (claim_type), overall
   age_factors:
-    start: SELECT DISTINCT least(6, greatest(2, holder_age / 10)) AS band, 1.0 AS factor FROM policies
+    start: SELECT DISTINCT least(6, greatest(2, holder_age // 10)) AS band, 1.0 AS factor FROM policies
     next: SELECT band, factor * sqrt(0.2 * total / weight) FROM age_factors JOIN by_age USING (band), overall
 
 steps:
   book: >
-    SELECT c.channel, c.claim_type, least(6, greatest(2, p.holder_age / 10)) AS band, c.amount_cents,
+    SELECT c.channel, c.claim_type, least(6, greatest(2, p.holder_age // 10)) AS band, c.amount_cents,
            p.premium_cents / 100000.0 AS base
     FROM claims c JOIN policies p USING (policy_id)
   weighted: >

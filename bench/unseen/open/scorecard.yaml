@@ -10,16 +10,16 @@ state:
   card:
     start: SELECT 0 AS base, 0 AS per_item, 0 AS per_week, 0 AS per_prior
     next: >
-      SELECT base + 200 * push / n, per_item + 20 * push_items / n, per_week + 20 * push_weeks / n, per_prior + 50 * push_prior / n
+      SELECT base + 200 * push // n, per_item + 20 * push_items // n, per_week + 20 * push_weeks // n, per_prior + 50 * push_prior // n
       FROM card, pushes
   type_points:
     start: SELECT DISTINCT claim_type, 0 AS points FROM claims
-    next: SELECT t.claim_type, t.points + 200 * b.push / b.n FROM type_points t JOIN by_type b ON b.claim_type = t.claim_type
+    next: SELECT t.claim_type, t.points + 200 * b.push // b.n FROM type_points t JOIN by_type b ON b.claim_type = t.claim_type
 
 steps:
   cases: >
     SELECT claim_type, CASE WHEN amount_cents > 2 * premium_cents THEN 1 ELSE -1 END AS label,
-           least(line_items, 12) - 3 AS items, least(report_delay_days / 7, 8) AS weeks, least(prior_claims, 5) AS prior
+           least(line_items, 12) - 3 AS items, least(report_delay_days // 7, 8) AS weeks, least(prior_claims, 5) AS prior
     FROM claims JOIN policies USING (policy_id)
   scored: >
     SELECT c.*, base + points + per_item * items + per_week * weeks + per_prior * prior AS score
@@ -31,7 +31,7 @@ steps:
     FROM judged
   by_type: SELECT claim_type, count(*) AS n, sum(push) AS push FROM judged GROUP BY claim_type
   gains: >
-    SELECT score / 100 AS band, count(*) AS claims, sum(CASE WHEN label = 1 THEN 1 ELSE 0 END) AS large FROM scored GROUP BY score / 100
+    SELECT score // 100 AS band, count(*) AS claims, sum(CASE WHEN label = 1 THEN 1 ELSE 0 END) AS large FROM scored GROUP BY score // 100
 
 sinks:
   progress: {from: pushes}

@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >

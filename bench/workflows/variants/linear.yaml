@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >
@@ -65,7 +65,7 @@ steps:
     FROM rules
   scored: >
     SELECT e.*,
-           (w1 * (amount_cents / 4000) + w2 * 3 * report_delay_days + w3 * 10 * line_items + w4 * 25 * prior_claims) / 100 AS score
+           (w1 * (amount_cents // 4000) + w2 * 3 * report_delay_days + w3 * 10 * line_items + w4 * 25 * prior_claims) // 100 AS score
     FROM enriched e CROSS JOIN w
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged

@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >
@@ -50,7 +50,7 @@ steps:
     JOIN policies p ON p.policy_id = c.policy_id
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT *, rule_score(rules) * (1.0 + least(99, amount_cents / 10000) / 300.0) AS score FROM enriched
+    SELECT *, rule_score(rules) * (1.0 + least(99, amount_cents // 10000) / 300.0) AS score FROM enriched
   judged: >
     SELECT s.*, t.cutoff, s.score / t.cutoff >= 1.001 AS is_flagged
     FROM scored s JOIN thresholds t ON t.region = s.region

@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >
@@ -40,7 +40,7 @@ state:
         FROM rules r LEFT JOIN rule_errors e ON e.rule_id = r.rule_id
         WHERE r.rule_id < 100 OR r.rule_id > 80 + $iteration
         UNION ALL
-        SELECT 100 + $iteration, 'region % 10 = ' || CAST($iteration / 10 AS VARCHAR) || ' AND line_items > ', 0, 7, 30
+        SELECT 100 + $iteration, 'region % 10 = ' || CAST($iteration // 10 AS VARCHAR) || ' AND line_items > ', 0, 7, 30
         WHERE $iteration % 10 = 0
       ) AS moved
 
@@ -54,7 +54,7 @@ steps:
     JOIN policies p ON p.policy_id = c.policy_id
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT *, rule_score(rules) + least(99, amount_cents / 10000) AS score FROM enriched
+    SELECT *, rule_score(rules) + least(99, amount_cents // 10000) AS score FROM enriched
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged
     FROM scored s JOIN thresholds t ON t.region = s.region

@@ -13,7 +13,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >
@@ -51,7 +51,7 @@ steps:
     JOIN policies p ON p.policy_id = c.policy_id
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT *, rule_score(rules) + least(99, amount_cents / 10000) AS score FROM enriched
+    SELECT *, rule_score(rules) + least(99, amount_cents // 10000) AS score FROM enriched
   judged: >
     SELECT *, NOT score <= cutoff AS is_flagged
     FROM (SELECT s.*, (SELECT max(t.cutoff) FROM thresholds t WHERE t.region = s.region) AS cutoff FROM scored s) AS c

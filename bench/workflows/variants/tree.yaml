@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   rules:
     start: >
@@ -70,7 +70,7 @@ steps:
                 WHEN 1000 - tenure_days > b5
                 THEN CASE WHEN line_items > b10 THEN w5 + w3 + w10 + w12 ELSE w5 END
                 ELSE CASE WHEN prior_claims > b4 THEN w4 ELSE 0 END
-           END + least(99, amount_cents / 10000) AS score
+           END + least(99, amount_cents // 10000) AS score
     FROM enriched e CROSS JOIN w
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged

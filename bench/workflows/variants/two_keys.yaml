@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, claim_type, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.claim_type, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.claim_type, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region AND l.claim_type = t.claim_type
   rules:
     start: >
@@ -50,7 +50,7 @@ steps:
     JOIN policies p ON p.policy_id = c.policy_id
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT *, rule_score(rules) + least(99, amount_cents / 10000) AS score FROM enriched
+    SELECT *, rule_score(rules) + least(99, amount_cents // 10000) AS score FROM enriched
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged
     FROM scored s JOIN thresholds t ON t.region = s.region AND t.claim_type = s.claim_type

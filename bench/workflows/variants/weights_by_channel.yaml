@@ -12,7 +12,7 @@ state:
   thresholds:
     start: SELECT DISTINCT region, 400 AS cutoff FROM claims
     next: >
-      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 / l.claims - 4)) AS cutoff
+      SELECT t.region, t.cutoff + greatest(-6, least(6, l.flagged * 400 // l.claims - 4)) AS cutoff
       FROM thresholds t JOIN region_load l ON l.region = t.region
   factors:
     start: SELECT DISTINCT channel AS via, 1.0 AS factor FROM claims
@@ -55,7 +55,7 @@ steps:
     JOIN policies p ON p.policy_id = c.policy_id
     JOIN providers v ON v.provider_id = c.provider_id
   scored: >
-    SELECT e.*, f.factor * rule_score(rules) + least(99, amount_cents / 10000) AS score
+    SELECT e.*, f.factor * rule_score(rules) + least(99, amount_cents // 10000) AS score
     FROM enriched e JOIN factors f ON f.via = e.channel
   judged: >
     SELECT s.*, t.cutoff, s.score > t.cutoff AS is_flagged

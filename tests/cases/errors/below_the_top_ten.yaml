@@ -3,7 +3,7 @@ name: below_the_top_ten
 inputs: {claims: claims/}
 loop: {iterations: 5}
 steps:
-  ranked: SELECT id, amount / items AS price, row_number() OVER (ORDER BY amount + $iteration DESC) AS place FROM claims
+  ranked: SELECT id, amount // items AS price, row_number() OVER (ORDER BY amount + $iteration DESC) AS place FROM claims
   top_ten: SELECT * FROM ranked WHERE place <= 10
 sinks: {top_ten: {from: top_ten}}
 ---

@@ -10,7 +10,7 @@ state:
       SELECT rule_id, CASE WHEN $iteration = 10 THEN 'ite' || chr(99 + $iteration) || 's > 0' ELSE predicate END, weight
       FROM rules
 steps:
-  priced: SELECT id, amount, items, amount / items AS price FROM claims
+  priced: SELECT id, amount, items, amount // items AS price FROM claims
   total: SELECT sum(rule_score(rules)) AS score FROM priced
 sinks: {total: {from: total}}
 ---

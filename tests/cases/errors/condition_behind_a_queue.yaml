@@ -6,7 +6,7 @@ loop: {iterations: 5}
 steps:
   recent: SELECT id, shop, amount FROM claims WHERE shop <> $iteration + 9
   totals: SELECT shop, count(*) AS n FROM recent GROUP BY shop
-  joined: SELECT r.id, t.n FROM recent r JOIN totals t ON t.shop = r.shop WHERE t.n / (r.id + $iteration * 1000 - 5999) < 99
+  joined: SELECT r.id, t.n FROM recent r JOIN totals t ON t.shop = r.shop WHERE t.n // (r.id + $iteration * 1000 - 5999) < 99
   queue: SELECT * FROM joined ORDER BY id LIMIT 3
 sinks: {queue: {from: queue}}
 ---

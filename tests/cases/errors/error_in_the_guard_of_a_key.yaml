@@ -3,9 +3,9 @@ name: error_in_the_guard_of_a_key
 inputs: {claims: claims/, days: days/}
 loop: {iterations: 1}
 steps:
-  matched: SELECT id FROM claims c JOIN days d ON c.total / c.n > 1 AND c.day + 1 = d.day
-  padded: SELECT id, d.day FROM claims c LEFT JOIN days d ON c.total / c.n > 1 AND c.day + 1 = d.day
-  either: SELECT id FROM claims c WHERE c.total / c.n > 1 OR c.day + 1 IN (SELECT holiday FROM days)
+  matched: SELECT id FROM claims c JOIN days d ON c.total // c.n > 1 AND c.day + 1 = d.day
+  padded: SELECT id, d.day FROM claims c LEFT JOIN days d ON c.total // c.n > 1 AND c.day + 1 = d.day
+  either: SELECT id FROM claims c WHERE c.total // c.n > 1 OR c.day + 1 IN (SELECT holiday FROM days)
 sinks: {matched: {from: matched}, padded: {from: padded}, either: {from: either}}
 ---
 data:

@@ -5,10 +5,10 @@ loop: {iterations: 2}
 steps:
   per_row: |
     SELECT id, x,
-           (SELECT count(*) FROM b WHERE b.k IN (SELECT c.k / a.x FROM b c)) AS listed,
-           (SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY b.k / a.x ORDER BY b.k) AS r FROM b) t) AS placed,
-           (SELECT count(*) FROM b JOIN (SELECT k / a.x AS k FROM b) c ON b.k = c.k) AS paired,
-           (SELECT count(*) FROM b FULL JOIN (SELECT k / a.x AS k FROM b) c ON b.k = c.k) AS padded
+           (SELECT count(*) FROM b WHERE b.k IN (SELECT c.k // a.x FROM b c)) AS listed,
+           (SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY b.k // a.x ORDER BY b.k) AS r FROM b) t) AS placed,
+           (SELECT count(*) FROM b JOIN (SELECT k // a.x AS k FROM b) c ON b.k = c.k) AS paired,
+           (SELECT count(*) FROM b FULL JOIN (SELECT k // a.x AS k FROM b) c ON b.k = c.k) AS padded
     FROM a
   shown: SELECT * FROM per_row WHERE x <> 0 OR $iteration = 2
 sinks: {shown: {from: shown}}

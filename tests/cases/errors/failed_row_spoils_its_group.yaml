@@ -4,7 +4,7 @@ name: failed_row_spoils_its_group
 inputs: {claims: claims/}
 loop: {iterations: 4}
 steps:
-  dear: SELECT id, shop FROM claims WHERE amount / items > 400
+  dear: SELECT id, shop FROM claims WHERE amount // items > 400
   counts: SELECT shop, count(*) AS n FROM dear GROUP BY shop
   shops: SELECT shop FROM counts
   shown: SELECT * FROM counts WHERE shop = $iteration

@@ -3,7 +3,7 @@ name: fixed_step_behind_a_gate
 inputs: {claims: claims/}
 loop: {iterations: 4, in_flight: 2}
 steps:
-  total: SELECT sum(amount / items) AS price FROM claims
+  total: SELECT sum(amount // items) AS price FROM claims
   report: SELECT * FROM total WHERE $last
   sizes: SELECT count(*) AS n FROM claims
 sinks: {report: {from: report}, sizes: {from: sizes}}

@@ -4,15 +4,15 @@ inputs: {claims: claims/}
 loop: {iterations: 4}
 steps:
   outer_key: |
-    SELECT id, CASE WHEN items <> 0 THEN (SELECT count(*) FROM claims o WHERE o.shop = 6 / c.items) END AS n FROM claims c
+    SELECT id, CASE WHEN items <> 0 THEN (SELECT count(*) FROM claims o WHERE o.shop = 6 // c.items) END AS n FROM claims c
   condition: |
-    SELECT id, CASE WHEN id <> 24 THEN (SELECT max(amount) FROM claims o WHERE o.id = c.id AND 6 / o.items > 1) END AS n
+    SELECT id, CASE WHEN id <> 24 THEN (SELECT max(amount) FROM claims o WHERE o.id = c.id AND 6 // o.items > 1) END AS n
     FROM claims c
   inequality: |
-    SELECT id, CASE WHEN items <> 0 THEN (SELECT count(*) FROM claims o WHERE o.shop = c.shop AND o.id < 90 / c.items) END AS n
+    SELECT id, CASE WHEN items <> 0 THEN (SELECT count(*) FROM claims o WHERE o.shop = c.shop AND o.id < 90 // c.items) END AS n
     FROM claims c
   inner_key: |
-    SELECT id, CASE WHEN id + $iteration = 302 THEN (SELECT count(*) FROM claims o WHERE 6 / o.items = c.shop) END AS n
+    SELECT id, CASE WHEN id + $iteration = 302 THEN (SELECT count(*) FROM claims o WHERE 6 // o.items = c.shop) END AS n
     FROM claims c
 sinks:
   outer_key: {from: outer_key}

@@ -3,9 +3,9 @@ name: having_in_a_correlated_subquery
 inputs: {a: a/, b: b/}
 loop: {iterations: 1}
 steps:
-  both_at_once: SELECT id, (SELECT count(*) FROM b WHERE b.k = a.id HAVING max(y) > 0 AND 10 / count(*) > 1) AS n FROM a
+  both_at_once: SELECT id, (SELECT count(*) FROM b WHERE b.k = a.id HAVING max(y) > 0 AND 10 // count(*) > 1) AS n FROM a
   in_turn: |
-    SELECT id, (SELECT n FROM (SELECT count(*) AS n FROM b WHERE b.k = a.id HAVING 10 / count(*) > 1) t WHERE n > 0) AS n
+    SELECT id, (SELECT n FROM (SELECT count(*) AS n FROM b WHERE b.k = a.id HAVING 10 // count(*) > 1) t WHERE n > 0) AS n
     FROM a
 sinks: {both_at_once: {from: both_at_once}, in_turn: {from: in_turn}}
 ---

@@ -3,7 +3,7 @@ name: in_a_join_key
 inputs: {claims: claims/, shops: shops/}
 loop: {iterations: 3}
 steps:
-  joined: SELECT c.id, s.size FROM claims c JOIN shops s ON s.shop = 10 / c.items
+  joined: SELECT c.id, s.size FROM claims c JOIN shops s ON s.shop = 10 // c.items
   shown: SELECT id FROM joined WHERE size > 1000 AND id <> 23 + $iteration
 sinks: {shown: {from: shown}}
 ---

@@ -3,7 +3,7 @@ name: in_an_order
 inputs: {claims: claims/}
 loop: {iterations: 3}
 steps:
-  first: SELECT id, amount / (items + 2 - $iteration) AS price FROM claims ORDER BY id LIMIT 3
+  first: SELECT id, amount // (items + 2 - $iteration) AS price FROM claims ORDER BY id LIMIT 3
 sinks: {first: {from: first}}
 ---
 data:

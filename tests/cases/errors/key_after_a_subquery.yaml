@@ -4,7 +4,7 @@ inputs: {a: a/, b: b/}
 loop: {iterations: 1}
 steps:
   none: SELECT y FROM b WHERE k > 9
-  shown: SELECT id FROM a, none e WHERE id IN (SELECT k - 1 FROM b) AND 10 / a.x = e.y
+  shown: SELECT id FROM a, none e WHERE id IN (SELECT k - 1 FROM b) AND 10 // a.x = e.y
 sinks: {shown: {from: shown}}
 ---
 data:

@@ -7,7 +7,7 @@ state:
   quotas: {start: "SELECT 1 AS k, 4 AS most"}
 steps:
   ranked: SELECT id, rank() OVER (ORDER BY id + $iteration) AS place FROM claims
-  queue: SELECT r.id FROM ranked r JOIN quotas q ON q.k = 1 + 0 / (r.id + $iteration * 1000 - 5999) WHERE r.place <= q.most
+  queue: SELECT r.id FROM ranked r JOIN quotas q ON q.k = 1 + 0 // (r.id + $iteration * 1000 - 5999) WHERE r.place <= q.most
 sinks: {queue: {from: queue}}
 ---
 data:

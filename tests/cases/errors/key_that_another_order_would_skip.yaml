@@ -3,7 +3,7 @@ name: key_that_another_order_would_skip
 inputs: {a: a/, b: b/, c: c/}
 loop: {iterations: 1}
 steps:
-  shown: SELECT a.id FROM c, b, a WHERE c.id = a.id AND b.k = 10 / a.x AND c.id > 0
+  shown: SELECT a.id FROM c, b, a WHERE c.id = a.id AND b.k = 10 // a.x AND c.id > 0
 sinks: {shown: {from: shown}}
 ---
 data:

@@ -3,7 +3,7 @@ name: later_on_gives_no_key
 inputs: {a: a/, b: b/}
 loop: {iterations: 1}
 steps:
-  shown: SELECT a.id FROM a CROSS JOIN b JOIN b c ON 10 / a.x = b.y AND c.k = b.k + 7
+  shown: SELECT a.id FROM a CROSS JOIN b JOIN b c ON 10 // a.x = b.y AND c.k = b.k + 7
   matched: SELECT a.id FROM a CROSS JOIN b JOIN b c ON a.x + 2 = b.k AND c.k = b.k
 sinks: {shown: {from: shown}, matched: {from: matched}}
 ---

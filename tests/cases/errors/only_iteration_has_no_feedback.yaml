@@ -5,7 +5,7 @@ loop: {iterations: 1}
 state:
   budget: {start: SELECT 1 AS v, next: SELECT * FROM share}
 steps:
-  share: SELECT 60 / id AS v FROM t
+  share: SELECT 60 // id AS v FROM t
 ---
 data:
   t/: SELECT i AS id FROM range(3) t(i)

@@ -4,7 +4,7 @@ inputs: {claims: claims/}
 loop: {iterations: 2}
 steps:
   totals: >
-    SELECT id, sum(id) OVER (ORDER BY 100 / items ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total
+    SELECT id, sum(id) OVER (ORDER BY 100 // items ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS total
     FROM claims
 sinks: {totals: {from: totals}}
 ---

@@ -3,7 +3,7 @@ name: queue_grows_to_reach_an_error
 inputs: {claims: claims/}
 loop: {iterations: 5, in_flight: 2}
 steps:
-  ranked: SELECT id, amount / items AS price, row_number() OVER (ORDER BY amount + $iteration DESC) AS place FROM claims
+  ranked: SELECT id, amount // items AS price, row_number() OVER (ORDER BY amount + $iteration DESC) AS place FROM claims
   queue: SELECT * FROM ranked WHERE place <= 10 * $iteration
 sinks: {queue: {from: queue}}
 ---

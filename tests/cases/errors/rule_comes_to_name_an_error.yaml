@@ -9,7 +9,7 @@ state:
       SELECT rule_id, CASE $iteration WHEN 2 THEN 'price > 9 AND items > 0' WHEN 5 THEN 'price > 9' ELSE predicate END, weight
       FROM rules
 steps:
-  priced: SELECT id, amount, items, amount / items AS price FROM claims
+  priced: SELECT id, amount, items, amount // items AS price FROM claims
   total: SELECT sum(rule_score(rules)) AS score FROM priced
 sinks: {total: {from: total}}
 ---

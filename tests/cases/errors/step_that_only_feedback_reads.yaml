@@ -8,8 +8,8 @@ state:
     start: SELECT 0 AS k
     next: SELECT k + least(n, 1) FROM knob CROSS JOIN load
 steps:
-  load: SELECT sum(amount / (5 - $iteration)) AS n FROM claims
-  beyond: SELECT 10 / (6 - $iteration) AS n
+  load: SELECT sum(amount // (5 - $iteration)) AS n FROM claims
+  beyond: SELECT 10 // (6 - $iteration) AS n
 sinks: {beyond: {from: beyond}}
 ---
 data:

@@ -3,8 +3,8 @@ name: unread_step_and_column
 inputs: {claims: claims/}
 loop: {iterations: 3}
 steps:
-  unread: SELECT amount / items AS price FROM claims
-  priced: SELECT id, amount / items AS price FROM claims
+  unread: SELECT amount // items AS price FROM claims
+  priced: SELECT id, amount // items AS price FROM claims
   ids: SELECT id FROM priced
 sinks: {ids: {from: ids}}
 ---

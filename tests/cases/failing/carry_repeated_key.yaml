@@ -9,7 +9,7 @@ carry:
   levels:
     key: [code]
     start: SELECT code, 0 AS level FROM colours
-    update: SELECT CASE WHEN $iteration = 4 THEN code / 2 ELSE code END, level + 1 FROM levels
+    update: SELECT CASE WHEN $iteration = 4 THEN code // 2 ELSE code END, level + 1 FROM levels
 steps:
   out: SELECT * FROM levels
 sinks:

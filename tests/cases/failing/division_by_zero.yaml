@@ -11,7 +11,7 @@ state:
     next: SELECT k + 7 FROM knob
 steps:
   healthy: SELECT count(*) AS n FROM sales CROSS JOIN knob WHERE qty > k
-  blown: SELECT id, 1000 / (id + 6 - $iteration) AS x FROM sales
+  blown: SELECT id, 1000 // (id + 6 - $iteration) AS x FROM sales
 sinks:
   healthy: {from: healthy}
   blown: {from: blown}

@@ -10,9 +10,9 @@ state:
     start: SELECT 0 AS k
     next: SELECT k + 7 FROM knob
 steps:
-  cheap: SELECT 1 / (5 - $iteration) AS x FROM knob
+  cheap: SELECT 1 // (5 - $iteration) AS x FROM knob
   costly: |
-    SELECT max(1 / (n + 4 - $iteration - 1)) AS x FROM (SELECT count(*) AS n FROM events a JOIN events b ON a.id =
+    SELECT max(1 // (n + 4 - $iteration - 1)) AS x FROM (SELECT count(*) AS n FROM events a JOIN events b ON a.id =
     b.account + $iteration GROUP BY a.id) j
 sinks:
   cheap: {from: cheap}

@@ -3,7 +3,7 @@ name: error_in_an_outer_column
 inputs: {t: t/}
 loop: {iterations: 4}
 steps:
-  c: SELECT id, 6 / items AS bad FROM t
+  c: SELECT id, 6 // items AS bad FROM t
   asked: SELECT id, (SELECT count(*) FROM t o WHERE o.id < c.bad) AS n FROM c
   q: SELECT * FROM asked WHERE id = 21 + $iteration
 sinks: {q: {from: q}}

@@ -11,7 +11,7 @@ state:
     next: SELECT k + 7 FROM knob
   ratio:
     start: SELECT 1 AS x
-    next: SELECT 10 / (5 - $iteration) FROM ratio
+    next: SELECT 10 // (5 - $iteration) FROM ratio
 steps:
   healthy: SELECT count(*) AS n FROM sales CROSS JOIN knob WHERE qty > k
 sinks:

@@ -11,7 +11,7 @@ state:
     next: SELECT k + 7 FROM knob
 steps:
   healthy: SELECT count(*) AS n FROM sales CROSS JOIN knob WHERE qty > k
-  blown: SELECT CASE WHEN $last THEN 1 / (id - 7) ELSE 0 END AS x FROM sales
+  blown: SELECT CASE WHEN $last THEN 1 // (id - 7) ELSE 0 END AS x FROM sales
 sinks:
   healthy: {from: healthy}
   blown: {from: blown}

@@ -17,7 +17,7 @@ steps:
     SELECT flag, sum(y) AS y, avg(y) AS mean, avg(y) FILTER (WHERE y > 9) AS high, sum(y) FILTER (WHERE flag) AS flagged,
            var_pop(y) AS spread, sum(score) AS score
     FROM priced GROUP BY flag
-  by_band: SELECT kind, age / 4 AS band, sum(y * x) AS y, sum(score) AS score FROM priced GROUP BY 1, 2
+  by_band: SELECT kind, age // 4 AS band, sum(y * x) AS y, sum(score) AS score FROM priced GROUP BY 1, 2
 sinks:
   by_flag: {from: by_flag, order_by: [flag]}
   by_band: {from: by_band, order_by: [kind, band]}

@@ -19,7 +19,7 @@ steps:
   back: |
     SELECT v.patient, count(p.visits) AS known, sum(p.excess) AS excess
     FROM visits v LEFT JOIN pairs p ON p.clinic = v.clinic AND p.code = v.code GROUP BY v.patient
-  shares: SELECT 100000 / cents AS share, count(*) AS visits FROM large WHERE cents > least GROUP BY 100000 / cents
+  shares: SELECT 100000 // cents AS share, count(*) AS visits FROM large WHERE cents > least GROUP BY 100000 // cents
 sinks:
   pairs: {from: pairs}
   reach: {from: reach}

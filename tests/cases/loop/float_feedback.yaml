@@ -16,7 +16,7 @@ steps:
   groups: SELECT g, sum(x) AS total, avg(x) AS mean, sum(exp(-abs(x))) AS near_zero FROM scaled GROUP BY g
   labels: SELECT label, sum(x) AS total, avg(id / 7.0) AS mean FROM scaled GROUP BY label
   windows: |
-    SELECT id, sum(x) OVER (PARTITION BY g) AS total, avg(x) OVER (PARTITION BY g ORDER BY id / 5000) AS running
+    SELECT id, sum(x) OVER (PARTITION BY g) AS total, avg(x) OVER (PARTITION BY g ORDER BY id // 5000) AS running
     FROM scaled
   samples: SELECT * FROM windows WHERE id % 997 = 0
 sinks:

@@ -8,7 +8,7 @@ loop:
 state:
   bar:
     start: SELECT 0 AS height, 0 AS made_by
-    next: SELECT b.height + (o.n - 60) / 9, $iteration FROM bar b CROSS JOIN over_bar o
+    next: SELECT b.height + (o.n - 60) // 9, $iteration FROM bar b CROSS JOIN over_bar o
 steps:
   over_bar: SELECT count(*) AS n FROM sales s CROSS JOIN bar b WHERE s.qty > b.height
 sinks:

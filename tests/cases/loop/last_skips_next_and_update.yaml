@@ -8,12 +8,12 @@ loop:
 state:
   s:
     start: SELECT 1 AS x
-    next: SELECT x + 10 / (4 - $iteration) FROM s
+    next: SELECT x + 10 // (4 - $iteration) FROM s
 carry:
   c:
     key: [code]
     start: SELECT code, 0 AS x FROM colours
-    update: SELECT code, x + 10 / (4 - $iteration) FROM c
+    update: SELECT code, x + 10 // (4 - $iteration) FROM c
 steps:
   out: SELECT c.code, c.x + s.x AS x FROM c CROSS JOIN s
 sinks:

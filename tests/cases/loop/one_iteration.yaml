@@ -7,7 +7,7 @@ loop:
 state:
   s:
     start: SELECT 0 AS x
-    next: SELECT 1 / x FROM s
+    next: SELECT 1 // x FROM s
 steps:
   out: SELECT shop_id, $last AS is_last, x FROM shops CROSS JOIN s
 sinks:

@@ -7,7 +7,7 @@ loop:
   in_flight: 2
 state:
   caps:
-    start: SELECT shop_id, peak / 2 AS cap FROM base
+    start: SELECT shop_id, peak // 2 AS cap FROM base
     next: |
       SELECT b.shop_id, coalesce(min(a.qty), b.peak - 20) FROM base b LEFT JOIN above a ON a.shop_id = b.shop_id GROUP
       BY b.shop_id, b.peak

@@ -12,12 +12,12 @@ state:
     next: SELECT rule_id, CASE WHEN rule_id = 1 AND $iteration = 9 THEN 'amount > 300' ELSE predicate END, weight + 1 FROM rules
 steps:
   swept: >
-    SELECT label, count(*) FILTER (WHERE amount > cutoff) AS above, sum(CASE WHEN items > 0 THEN cutoff / items END) AS shares
+    SELECT label, count(*) FILTER (WHERE amount > cutoff) AS above, sum(CASE WHEN items > 0 THEN cutoff // items END) AS shares
     FROM claims CROSS JOIN cutoffs GROUP BY label
   found: >
     SELECT count(*) FILTER (WHERE note LIKE '%11%') AS n, sum(rule_score(rules)) AS score FROM claims WHERE amount > 40 * $iteration
   weighed: >
-    SELECT sum(amount * coalesce(CAST(floor(100 * ln(c.cutoff)) AS BIGINT) / (1 + c.kind), 3)) AS n
+    SELECT sum(amount * coalesce(CAST(floor(100 * ln(c.cutoff)) AS BIGINT) // (1 + c.kind), 3)) AS n
     FROM claims LEFT JOIN cutoffs c ON c.kind = claims.items
   hits: SELECT rule_id, count(*) AS n, sum(amount) AS total FROM (SELECT unnest(rules_hit(rules)) AS rule_id, amount FROM claims) h GROUP BY rule_id
 sinks:

@@ -11,7 +11,7 @@ state:
     start: SELECT 0 AS k
     next: SELECT k + 7 FROM knob
 steps:
-  out: SELECT shop_id, 100 / (6 - $iteration) AS x FROM shops CROSS JOIN knob
+  out: SELECT shop_id, 100 // (6 - $iteration) AS x FROM shops CROSS JOIN knob
 sinks:
   out: {from: out}
 ---

@@ -18,7 +18,7 @@ state:
     start: SELECT 1 AS rule_id, 'id > 4 AND audits.id IS NULL' AS predicate, 1 AS weight
 steps:
   queue: |
-    SELECT DISTINCT id, amount / 100 AS amount, rule_score(rules) AS score FROM claims ORDER BY -rule_score(rules)
+    SELECT DISTINCT id, amount // 100 AS amount, rule_score(rules) AS score FROM claims ORDER BY -rule_score(rules)
     LIMIT 3
   neighbour: |
     SELECT id FROM claims WHERE EXISTS (SELECT 1 FROM (SELECT 10 AS least, 50000 AS amount) l, (SELECT

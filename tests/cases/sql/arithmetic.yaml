@@ -11,8 +11,8 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   out: |
-    SELECT id, qty + 1 AS a, qty * -3 AS b, qty / 7 AS c, qty % 7 AS d, -qty AS e, qty / -4 AS f, qty % -4 AS g, qty
-    / 8 AS h, qty * price AS i, qty / 2.0 AS j FROM v
+    SELECT id, qty + 1 AS a, qty * -3 AS b, qty // 7 AS c, qty % 7 AS d, -qty AS e, qty // -4 AS f, qty % -4 AS g, qty
+    // 8 AS h, qty * price AS i, qty / 2.0 AS j FROM v
 sinks:
   out: {from: out}
 ---

@@ -11,7 +11,7 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   out: |
-    SELECT id, CASE WHEN shop_id <> 0 THEN qty / shop_id ELSE -1 END AS a, qty / nullif(shop_id, 0) AS b, CASE WHEN
+    SELECT id, CASE WHEN shop_id <> 0 THEN qty // shop_id ELSE -1 END AS a, qty // nullif(shop_id, 0) AS b, CASE WHEN
     id < 2 THEN id * 9223372036854775807 ELSE 0 END AS c, CASE WHEN shop_id = 0 THEN 0 WHEN qty % shop_id = 0 THEN 1
     ELSE 2 END AS d FROM v
 sinks:

@@ -13,7 +13,7 @@ steps:
   grouped: |
     SELECT paid, count(DISTINCT shop_id) AS a, count(DISTINCT colour) AS b, count(DISTINCT price) AS c, count(*) AS
     d, sum(qty) AS e FROM v GROUP BY paid
-  whole: SELECT count(DISTINCT qty / 10) AS a, count(DISTINCT colour) AS b, avg(price) AS c FROM v
+  whole: SELECT count(DISTINCT qty // 10) AS a, count(DISTINCT colour) AS b, avg(price) AS c FROM v
   pairs: SELECT paid, count(DISTINCT (colour, qty % 9)) AS a, count(DISTINCT (paid, price)) AS b FROM v GROUP BY paid
   alone: SELECT colour, count(DISTINCT qty % 9) AS n FROM v GROUP BY colour
   conditional: SELECT shop_id, count(DISTINCT CASE WHEN paid THEN colour END) AS n FROM v GROUP BY shop_id

@@ -3,7 +3,7 @@ name: error_in_an_outer_column
 inputs: {t: t/}
 loop: {iterations: 2}
 steps:
-  c: SELECT id, shop, 6 / items AS bad FROM t
+  c: SELECT id, shop, 6 // items AS bad FROM t
   asked: |
     SELECT id,
            (SELECT count(*) FROM t o WHERE o.id < c.bad) AS inequality,

@@ -11,8 +11,8 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   kept: SELECT * FROM v WHERE shop_id <> 0
-  out: SELECT id, qty / shop_id AS ratio FROM kept
-  total: SELECT sum(1000 / shop_id) AS total FROM kept
+  out: SELECT id, qty // shop_id AS ratio FROM kept
+  total: SELECT sum(1000 // shop_id) AS total FROM kept
 sinks:
   out: {from: out}
   total: {from: total}

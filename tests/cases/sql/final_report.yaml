@@ -14,10 +14,10 @@ steps:
   overall: SELECT count(*) AS n, sum(cents) AS cents FROM e
   per_account: SELECT account, sum(cents) AS cents FROM e GROUP BY account
   shares: >
-    SELECT coalesce(p.account, x.id) AS account, p.cents - o.cents / o.n AS excess, 1000 / o.n AS weight
+    SELECT coalesce(p.account, x.id) AS account, p.cents - o.cents // o.n AS excess, 1000 // o.n AS weight
     FROM per_account p FULL JOIN events x ON x.id = p.account + 295 CROSS JOIN overall o
   report: SELECT * FROM shares WHERE $last
-  even: SELECT cents / n AS mean FROM (SELECT count(*) AS n, sum(cents + 1) AS cents FROM e) t WHERE $iteration % 2 = 0
+  even: SELECT cents // n AS mean FROM (SELECT count(*) AS n, sum(cents + 1) AS cents FROM e) t WHERE $iteration % 2 = 0
 sinks:
   report: {from: report}
   even: {from: even}

@@ -13,7 +13,7 @@ steps:
   text: SELECT colour, count(*) AS n FROM v GROUP BY colour
   several: SELECT colour, paid, shop_id, sum(qty) AS total FROM v GROUP BY colour, paid, shop_id
   floats: SELECT floor(price / 10) AS band, count(*) AS n FROM v GROUP BY floor(price / 10)
-  by_position: SELECT qty / 10 AS band, qty > 0 AS positive, max(id) AS top FROM v GROUP BY 1, 2
+  by_position: SELECT qty // 10 AS band, qty > 0 AS positive, max(id) AS top FROM v GROUP BY 1, 2
   keys_only: SELECT qty % 4 AS r FROM v GROUP BY qty % 4
 sinks:
   text: {from: text}

@@ -14,7 +14,7 @@ steps:
     c.day, count(*) AS n FROM totals t JOIN claims c ON c.provider = t.provider WHERE t.total > 0 GROUP BY t.provider,
     c.day) SELECT DISTINCT provider, sum(n) OVER (ORDER BY provider) AS so_far FROM daily
   unread: |
-    WITH ratios AS (SELECT provider, 100 / (count(*) - 3) AS unread FROM claims GROUP BY provider) SELECT provider,
+    WITH ratios AS (SELECT provider, 100 // (count(*) - 3) AS unread FROM claims GROUP BY provider) SELECT provider,
     count(*) AS n FROM ratios GROUP BY provider
 sinks:
   again: {from: again}

@@ -11,7 +11,7 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   grouped: |
-    SELECT shop_id, sum(qty) / count(*) AS mean FROM v GROUP BY shop_id HAVING sum(qty) > 480 AND min(price) < -10
+    SELECT shop_id, sum(qty) // count(*) AS mean FROM v GROUP BY shop_id HAVING sum(qty) > 480 AND min(price) < -10
   whole: SELECT count(*) AS n FROM v HAVING max(qty) > 72
   against_subquery: SELECT colour FROM v GROUP BY colour HAVING avg(qty) > (SELECT avg(qty) FROM v)
 sinks:

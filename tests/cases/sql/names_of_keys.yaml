@@ -7,7 +7,7 @@ loop:
 steps:
   position: SELECT DISTINCT ON (1) provider AS who, id AS provider FROM claims
   qualified: |
-    SELECT c.id / 2 AS band, count(*) AS n FROM claims c GROUP BY ROLLUP (id / 2, CAST(id AS DOUBLE) / 2, id)
+    SELECT c.id // 2 AS band, count(*) AS n FROM claims c GROUP BY ROLLUP (id // 2, CAST(id AS DOUBLE) / 2, id)
   other_cast: |
     SELECT id, count(*) AS n FROM claims GROUP BY ROLLUP (id::VARCHAR, id::DOUBLE, id) HAVING CAST((id) AS TEXT) = '1'
   constant: SELECT 2 AS two, count(*) AS n FROM claims GROUP BY two

@@ -14,7 +14,7 @@ steps:
   in_on: |
     SELECT id, paid FROM audits JOIN verdicts USING (id) JOIN (SELECT claim, paid FROM payments) p ON claim = id
   in_having: |
-    SELECT id / 2 AS id, count(*) AS n FROM claims JOIN verdicts USING (id) GROUP BY claims.id / 2 HAVING max(id) >= 3
+    SELECT id // 2 AS id, count(*) AS n FROM claims JOIN verdicts USING (id) GROUP BY claims.id // 2 HAVING max(id) >= 3
   in_qualify: |
     SELECT 100 - claims.id AS id FROM claims JOIN audits USING (id) QUALIFY row_number() OVER (ORDER BY id) = 1
   grouped: |

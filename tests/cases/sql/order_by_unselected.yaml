@@ -6,7 +6,7 @@ loop:
   iterations: 2
 steps:
   by_columns: SELECT i FROM t ORDER BY a * 7 - b * $iteration + c DESC, i LIMIT 9
-  by_totals: SELECT a FROM t GROUP BY a ORDER BY sum(b) * 100 / count(*) + max(c), a LIMIT 4
+  by_totals: SELECT a FROM t GROUP BY a ORDER BY sum(b) * 100 // count(*) + max(c), a LIMIT 4
   by_item: SELECT unnest([a, b]) AS item, sum(i) AS total, max(c) AS most, min(b) AS least FROM t GROUP BY 1
 sinks:
   by_columns: {from: by_columns}

@@ -13,7 +13,7 @@ state:
 steps:
   sums: >
     SELECT sum(x) AS u, sum(CAST(x AS DOUBLE)) AS v, sum((x + k) * n) AS w, sum(x + k * n) AS o, avg(CAST(x AS
-    DOUBLE) / 2) AS r, avg(x / 2) AS t FROM a
+    DOUBLE) / 2) AS r, avg(x // 2) AS t FROM a
   running: >
     SELECT id, sum((x + k) * n) OVER (ORDER BY id) AS w, sum(x + k * n) OVER (ORDER BY id) AS o, lag((x), 1, 0) OVER
     (ORDER BY id) AS lg, nth_value((x), 2) OVER (ORDER BY id) AS nv FROM a

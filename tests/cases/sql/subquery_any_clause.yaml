@@ -25,8 +25,8 @@ steps:
   in_left_join: >
     SELECT id, bid FROM a LEFT JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.z = b.y AND c.k > a.x)
   in_limit: SELECT id FROM a ORDER BY id LIMIT (SELECT v FROM knob) OFFSET $iteration
-  guarded: SELECT id, CASE WHEN x <> 0 THEN 12 / x IN (SELECT y FROM b) END AS u FROM a
-  guarded_by_or: SELECT id FROM a WHERE x = 0 OR 12 / x IN (SELECT y FROM b)
+  guarded: SELECT id, CASE WHEN x <> 0 THEN 12 // x IN (SELECT y FROM b) END AS u FROM a
+  guarded_by_or: SELECT id FROM a WHERE x = 0 OR 12 // x IN (SELECT y FROM b)
 sinks:
   in_as_value: {from: in_as_value}
   not_in: {from: not_in}

@@ -8,7 +8,7 @@ loop:
 state:
   bar:
     start: SELECT 700 AS cents
-    next: SELECT cents + k FROM bar, (VALUES (0), (100)) t(k) WHERE $iteration + k / 100 < 3
+    next: SELECT cents + k FROM bar, (VALUES (0), (100)) t(k) WHERE $iteration + k // 100 < 3
 carry:
   seen:
     key: [id]
@@ -17,7 +17,7 @@ carry:
 steps:
   fresh: |
     SELECT l.* FROM letters l
-    WHERE l.id NOT IN (SELECT id FROM seen) AND l.cents > (SELECT coalesce(min(cents), 500) FROM bar) / 2
+    WHERE l.id NOT IN (SELECT id FROM seen) AND l.cents > (SELECT coalesce(min(cents), 500) FROM bar) // 2
   dear: SELECT f.id, f.words FROM fresh f WHERE f.cents > 1.4 * (SELECT avg(cents) FROM fresh o WHERE o.shop = f.shop)
   known: |
     SELECT s.round_no, b.cents, count(*) AS n, max(l.words) AS words

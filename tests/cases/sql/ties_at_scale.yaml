@@ -9,7 +9,7 @@ state:
     start: SELECT 0 AS k
     next: SELECT k + 7 FROM knob
 steps:
-  p: SELECT account % 5 AS g, cents / 100 AS band, tag, id FROM e
+  p: SELECT account % 5 AS g, cents // 100 AS band, tag, id FROM e
   e: SELECT e.id, e.account, e.cents + k.k AS cents, e.tag, e.weight FROM events e CROSS JOIN knob k
   numbered: SELECT *, row_number() OVER (PARTITION BY g ORDER BY band DESC) AS place FROM p
   top_rows: SELECT * FROM numbered WHERE place <= 20

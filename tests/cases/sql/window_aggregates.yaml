@@ -12,11 +12,11 @@ steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   out: |
     SELECT id, sum(qty) OVER (PARTITION BY shop_id) AS a, count(*) OVER () AS b, avg(price) OVER (PARTITION BY
-    colour, paid) AS c, sum(qty) OVER (PARTITION BY shop_id ORDER BY qty / 10) AS d, max(colour) OVER (PARTITION BY
+    colour, paid) AS c, sum(qty) OVER (PARTITION BY shop_id ORDER BY qty // 10) AS d, max(colour) OVER (PARTITION BY
     paid ORDER BY id) AS e, count(price) OVER (ORDER BY shop_id) AS f, bool_or(paid) OVER (PARTITION BY qty) AS g
     FROM v
   over_groups: |
-    SELECT shop_id, sum(qty) * 100 / sum(sum(qty)) OVER () AS share, rank() OVER (ORDER BY count(*) DESC) AS place
+    SELECT shop_id, sum(qty) * 100 // sum(sum(qty)) OVER () AS share, rank() OVER (ORDER BY count(*) DESC) AS place
     FROM v GROUP BY shop_id
 sinks:
   out: {from: out}

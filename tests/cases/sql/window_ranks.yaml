@@ -11,8 +11,8 @@ state:
 steps:
   v: SELECT s.id, s.shop_id, s.qty + k.k AS qty, s.price, s.colour, s.paid FROM sales s CROSS JOIN knob k
   out: |
-    SELECT id, rank() OVER (PARTITION BY shop_id ORDER BY qty / 10) AS a, dense_rank() OVER (PARTITION BY shop_id
-    ORDER BY qty / 10 DESC) AS b, row_number() OVER (PARTITION BY colour ORDER BY price DESC NULLS LAST, id) AS c,
+    SELECT id, rank() OVER (PARTITION BY shop_id ORDER BY qty // 10) AS a, dense_rank() OVER (PARTITION BY shop_id
+    ORDER BY qty // 10 DESC) AS b, row_number() OVER (PARTITION BY colour ORDER BY price DESC NULLS LAST, id) AS c,
     percent_rank() OVER (PARTITION BY paid ORDER BY qty) AS d, cume_dist() OVER (PARTITION BY paid ORDER BY qty NULLS
     FIRST) AS e, ntile(4) OVER (ORDER BY id DESC) AS f FROM v
 sinks:
