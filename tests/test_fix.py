@@ -1,5 +1,7 @@
 """`check --fix` changes each `/` of two integers to `//`, and nothing else. Here `÷` stands for such a `/`."""
 
+# ruff: noqa: E501
+
 import json
 
 import pyarrow as pa
@@ -17,12 +19,12 @@ MENDED = {
            n /* / */ ÷ (id ÷ 1) ÷ 3 AS d, n // 2 AS e, n ÷ 2 / 2.0 AS "é/"
     FROM t
 """,
-    "folded lines": "steps:\n  q: >-\n    SELECT n\n    ÷ 2 AS a\n\n    FROM t\n  r: SELECT 'é' AS a,\n    a ÷ 2 AS b FROM q\n",  # noqa: E501
+    "folded lines": "steps:\n  q: >-\n    SELECT n\n    ÷ 2 AS a\n\n    FROM t\n  r: SELECT 'é' AS a,\n    a ÷ 2 AS b FROM q\n",
     "escapes": r"""steps: {q: "SELECT '\u00e9\\/\"' AS a,\n n \÷ 2 AS b FROM t", r: 'SELECT ''/'' AS a, 1 ÷ 2 AS b'}""",
     "an alias": "steps:\n  q: &half SELECT n ÷ 2 AS a FROM t\n  r: *half\n",
-    "keys": "steps:\n  q: SELECT n ÷ 2 AS n, sum(id ÷ 2) AS s FROM t GROUP BY t.n ÷ 2 HAVING SUM(id ÷ 2) > 0 ORDER BY n ÷ 2 LIMIT 1\n",  # noqa: E501
+    "keys": "steps:\n  q: SELECT n ÷ 2 AS n, sum(id ÷ 2) AS s FROM t GROUP BY t.n ÷ 2 HAVING SUM(id ÷ 2) > 0 ORDER BY n ÷ 2 LIMIT 1\n",
     "keys of floats": "steps:\n  q: SELECT x::DOUBLE / 2 AS a FROM t GROUP BY CAST(t.x AS DOUBLE) / (2)\n",
-    "like names": "steps:\n  q: SELECT (SELECT max(v ÷ 2) FROM (SELECT n v FROM t) u) a, (SELECT max(v / 2) FROM (SELECT x v FROM t) u) b\n",  # noqa: E501
+    "like names": "steps:\n  q: SELECT (SELECT max(v ÷ 2) FROM (SELECT n v FROM t) u) a, (SELECT max(v / 2) FROM (SELECT x v FROM t) u) b\n",
     "functions": """functions:
   share: {args: [a, b], sql: a ÷ b}
   half: {args: [a], sql: "share(a, 2) / 1.0"}
@@ -99,3 +101,22 @@ def test_a_slash_that_gave_a_fraction_is_not_mended(fix, reader):
 def test_another_error_stops_no_mend(fix):
     done = fix({"w.yaml": HEAD + "steps:\n  q: SELECT n ÷ 2 AS a FROM t\n  r: SELECT nn / 2 FROM t\n"}, is_valid=False)
     assert "no column `nn`" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("written", "mended"),
+    [
+        ("  t: days/{iteration}/  # daily\n", '  t: {path: "days/{iteration}/", columns: {n: BIGINT, s: VARCHAR}}  # daily\n'),
+        ("  t:\n    path: days/{iteration}/ # daily\n", "  t:\n    path: days/{iteration}/ # daily\n    columns: {n: BIGINT, s: VARCHAR}\n"),
+        ('  t: {path: "days/{iteration}/", columns: {n: INT}}\n', '  t: {path: "days/{iteration}/", columns: {n: INT, s: VARCHAR}}\n'),
+        ("  t: {path: days/1/, refresh: 2}\n", "  t: {path: days/1/, refresh: 2, columns: {n: BIGINT, s: VARCHAR}}\n"),
+    ],
+)  # fmt: skip
+def test_a_stream_is_given_the_columns_that_it_reads(tmp_path, written, mended):
+    (batch := tmp_path / "days/1").mkdir(parents=True)
+    (batch / "a.csv").write_text("n,s,unread\n1,007,x\n")
+    (batch / "_SUCCESS").touch()
+    rest = "loop: {iterations: 3}\nsteps:\n  q: SELECT n ÷ 2 AS h, s FROM t\nsinks: {out: {from: q}}\n"
+    (file := tmp_path / "w.yaml").write_text("inputs:\n" + written + rest.replace("÷", "/"))
+    assert "columns" in baton("check", file, "--data", tmp_path, "--fix").stdout
+    assert file.read_text() == "inputs:\n" + mended + rest.replace("÷", "//")

@@ -6,6 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 import yaml
 
@@ -21,6 +22,9 @@ from .host import DATA, HOME, KINDS, TOKEN_DAYS, Host
 HERE = Path(__file__).parent
 ARCHIVES = sorted(HERE.glob("*.tar.xz"))
 CERTIFICATE_DAYS = 800
+# The runs of earlier formats are of other editions.
+FIRST_FORMAT_OF_THIS_EDITION = 13
+FIRST_FORMAT_WITH_CLUSTERS_IN_TOKENS = 11
 
 pytestmark = [pytest.mark.on_disk, pytest.mark.parametrize("kind", KINDS), pytest.mark.parametrize("archive", ARCHIVES)]
 
@@ -34,6 +38,8 @@ def host(archive, kind, tmp_path):
     with contextlib.closing(Namespaces()) as namespaces:
         host = Host(namespaces, tmp_path, kind, BATON)
         host.facts = json.loads((host.own / "facts.json").read_text())
+        host.format = int(archive.name.split(".")[0])
+        host.forks = {}
         host.age_days = (time.time() - host.facts["frozen_at"]) / (24 * 3600)
         if not 0 <= host.age_days < CERTIFICATE_DAYS:
             renew_certificates(host)
@@ -55,8 +61,8 @@ def renew_certificates(host):
 
 def listed(host):
     statuses = list(map(json.loads, host.command("status", "--json").stdout.splitlines()))
-    assert sorted(status["id"] for status in statuses) == sorted(host.facts["runs"])
-    return {status["id"]: status for status in statuses}
+    assert sorted(status["id"] for status in statuses) == sorted([*host.facts["runs"], *host.forks.values()])
+    return {status["id"]: status for status in statuses if status["id"] in host.facts["runs"]}
 
 
 def assert_as_frozen(host):
@@ -76,18 +82,18 @@ def assert_tokens_hold(host):
         for name, token in host.facts["tokens"].items():
             access = {"BATON_TOKEN": token, "BATON_CA": str(host.cluster / "security/ca.pem")}
             refusal = "expired" if host.age_days > TOKEN_DAYS else "revoked" if name == "revoked" else None
+            if host.format < FIRST_FORMAT_WITH_CLUSTERS_IN_TOKENS and refusal != "expired":
+                refusal = "made for no cluster"
             done = host.baton("status", "--cluster", address, "--timeout", 120, check=not refusal, **access)
             assert not refusal or (done.returncode == 1 and refusal in done.stderr), done.output
 
 
-def assert_no_date_outlasts_a_revocation(host, founded_with):
+def assert_no_date_outlasts_a_revocation(host):
     token = token_of_no_cluster(host.own / "cluster/security", "early", ahead_s=3)
     host.command("revoke", "early")
     time.sleep(3)
     access = {"BATON_TOKEN": token}
-    # A cluster that was founded with format 11 or later never takes such a token.
-    refusal = "revoked" if founded_with < 11 else "made for no cluster"
-    assert refusal in host.baton("status", "--cluster", host.cluster, check=False, **access).stderr
+    assert "made for no cluster" in host.baton("status", "--cluster", host.cluster, check=False, **access).stderr
 
 
 def assert_shown(host):
@@ -95,7 +101,9 @@ def assert_shown(host):
         facts, shown = host.facts["runs"][run], json.loads(host.command("show", run, "--json").stdout)
         workflow = (host.folder / f"workflows/{facts['workflow']}.yaml").read_text()
         assert (shown["workflow"], shown["params"], shown["data"]) == (workflow, {}, facts["root"])
-        assert {it["name"]: it["path"] for it in shown["inputs"]} == yaml.safe_load(workflow).get("inputs", {})
+        inputs = yaml.safe_load(workflow).get("inputs", {})
+        paths = {name: it if isinstance(it, str) else it["path"] for name, it in inputs.items()}
+        assert {it["name"]: it["path"] for it in shown["inputs"]} == paths
         assert all(it["files"] for it in shown["inputs"])
 
 
@@ -108,6 +116,19 @@ def assert_no_second_runs(host):
         assert status["uid"] == host.facts["runs"][run]["status"]["uid"]
 
 
+def assert_a_fork_goes_on(host, run, facts):
+    version = facts["status"]["saved_version"]
+    paused = host.wait_for_pause(run, f"`baton fork {run} --at {version} --file w.yaml`")
+    assert (paused["reason_code"], paused["saved_version"]) == ("other_release", version)
+    (host.folder / "w.yaml").write_text(host.command("show", run, "--workflow").stdout)
+    host.baton("check", HOME / "w.yaml", "--data", facts["root"], "--fix")
+    host.forks[run] = host.command("fork", run, "--at", version, "--file", HOME / "w.yaml").stdout.strip()
+    host.command("results", host.forks[run], "--out", out := host.folder / "forked" / run, "--follow")
+    before, after = oracle.read_output(host.own / "released" / run), oracle.read_output(out)
+    for name, want in oracle.read_output(host.folder / "want" / facts["workflow"]).items():
+        assert pa.concat_tables([before[name], after[name]]).equals(want), name
+
+
 def assert_runs_go_on(host):
     """Into the output folders that the earlier release began."""
     host.feed()
@@ -115,7 +136,9 @@ def assert_runs_go_on(host):
         if facts["status"]["phase"] == "paused":
             host.command("resume", run)
     for run, facts in host.facts["runs"].items():
-        if facts["status"]["phase"] not in ("failed", "cancelled"):
+        if facts["status"]["phase"] not in ENDED and host.format < FIRST_FORMAT_OF_THIS_EDITION:
+            assert_a_fork_goes_on(host, run, facts)
+        elif facts["status"]["phase"] not in ("failed", "cancelled"):
             out = host.own / "released" / run
             host.command("results", run, "--out", out, "--follow")
             oracle.compare(host.folder / "want" / facts["workflow"], out, exact=True)
@@ -123,17 +146,17 @@ def assert_runs_go_on(host):
 
 
 def assert_all_is_kept(host):
-    """Some runs now have versions of both releases."""
     for run, status in listed(host).items():
         facts = host.facts["runs"][run]
         had_ended = facts["status"]["phase"] in ENDED
-        assert status["phase"] == (facts["status"]["phase"] if had_ended else "finished")
+        assert status["phase"] == (
+            facts["status"]["phase"] if had_ended else "paused" if run in host.forks else "finished"
+        )
         host.command("results", run, "--out", host.folder / "last" / run)
         oracle.compare(host.own / "released" / run, host.folder / "last" / run, exact=True)
 
 
 def test_an_upgrade_keeps_everything(host):
-    (stamp,) = find(host.own / "cluster", "worker-0/.format=*")
     host.up()
     assert_tokens_hold(host)
     assert_as_frozen(host)
@@ -147,7 +170,7 @@ def test_an_upgrade_keeps_everything(host):
     assert_tokens_hold(host)
     assert_all_is_kept(host)
     if host.facts["tokens"]:
-        assert_no_date_outlasts_a_revocation(host, int(stamp.name.split("=")[1]))
+        assert_no_date_outlasts_a_revocation(host)
 
 
 def test_a_run_whose_end_has_no_date_is_not_deleted_for_its_age(host):

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::Sections;
 pub use crate::{
     compile::unseen_rules,
-    file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS},
+    file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS, additions_to_input},
     params::with_settings,
     predicate::Predicates,
     query::{FunctionText, scalar_function},

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use baton_connectors::{Ground, Objection, Snapshot};
 use baton_plan::{Columns, Expr, ExprKind, Graph, Relation, columns_of};
-use baton_protocol::view::Diagnostic;
+use baton_protocol::view::{Diagnostic, Mend};
 use baton_sql::InputPath;
 use datafusion_common::ScalarValue;
 
@@ -15,9 +15,27 @@ use datafusion_common::ScalarValue;
 const MOST_TOLD: usize = 3;
 
 /// One diagnostic for each of the `inputs` of which the `graph` reads such a column.
-pub(crate) fn check(graph: &Graph, paths: &[InputPath], inputs: &[Snapshot]) -> Result<(), Vec<Diagnostic>> {
-    let found = Vec::from_iter(paths.iter().zip(met_by(graph, inputs)).filter_map(diagnostic));
+pub(crate) fn check(
+    workflow: &str,
+    graph: &Graph,
+    paths: &[InputPath],
+    inputs: &[Snapshot],
+) -> Result<(), Vec<Diagnostic>> {
+    let with_mend =
+        |(input, met): (_, Vec<_>)| Some(Diagnostic { mend: mend(workflow, input, &met), ..diagnostic((input, met))? });
+    let found = Vec::from_iter(paths.iter().zip(met_by(graph, inputs)).filter_map(with_mend));
     if found.is_empty() { Ok(()) } else { Err(found) }
+}
+
+/// Declaring the types that the first files have keeps the answer. Any other remedy chooses one.
+fn mend(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -> Option<Mend> {
+    if met.is_empty() || met.iter().any(|(_, it)| it.ground != Ground::Undeclared) {
+        return None;
+    }
+    let keys = baton_connectors::mended_keys(&input.spec, met);
+    let written = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
+    let note = format!("gave `{}` {written}, as its files are now. Later files must fit that", input.name);
+    Some(Mend { edits: baton_sql::additions_to_input(workflow, &input.name, &keys).filter(|it| !it.is_empty())?, note })
 }
 
 /// For a `workflow` that does not compile, perhaps because such a column has no proper type: about those that it names.
@@ -42,7 +60,7 @@ pub(crate) fn likely_causes(workflow: &str, paths: &[InputPath], inputs: &[Snaps
 
 /// For each input, the objections to the columns that are read. If one of those lacks a declaration, so do here all that
 /// could break a tie or be named by a rule, for the answer to be that of a fixed input.
-pub(crate) fn met_by<'a>(graph: &Graph, inputs: &'a [Snapshot]) -> Vec<Vec<(&'a str, &'a Objection)>> {
+fn met_by<'a>(graph: &Graph, inputs: &'a [Snapshot]) -> Vec<Vec<(&'a str, &'a Objection)>> {
     if inputs.iter().all(|input| input.mapping.objections.is_empty()) {
         return vec![Vec::new(); inputs.len()];
     }

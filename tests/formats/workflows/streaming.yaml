@@ -2,7 +2,7 @@
 name: streaming
 inputs:
   today: days/{iteration}/
-  calls: calls/{iteration}/
+  calls: {path: "calls/{iteration}/", columns: {minutes: BIGINT}}
   claims: claims.parquet
   regions: regions.csv
 loop: {iterations: 8, in_flight: 2}

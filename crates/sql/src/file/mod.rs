@@ -4,6 +4,7 @@ mod assembled;
 mod destination;
 mod functions;
 mod input;
+mod input_edits;
 mod model;
 mod params;
 mod queries;
@@ -13,6 +14,7 @@ mod topic;
 mod yaml;
 
 pub use assembled::Assembled;
+pub use input_edits::additions_to_input;
 pub use queries::ONLY_STARTS;
 pub use sections::{Definition, Kind, MAX_FILE_BYTES, Sections, SinkSection};
 pub use text::{Text, location_of, offset_of};

@@ -160,7 +160,7 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
         compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some))).map_err(|errors| {
             [objections::likely_causes(&definition.workflow, workflow.inputs(), &definition.inputs), errors].concat()
         })?;
-    objections::check(&graph, workflow.inputs(), &definition.inputs)?;
+    objections::check(&definition.workflow, &graph, workflow.inputs(), &definition.inputs)?;
     objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     report_progress(&codec::encode(&Progress::Compiled));
