@@ -51,6 +51,13 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## SQL and inputs
 
+- [integer-division](integer-division.md): `/` of two integers is refused, and a mend finds each one.
+- [exact-constants](exact-constants.md): A constant with a point is exact until it meets a float, and stays a float where that gives the same value.
+- [one-type-system](one-type-system.md): Doubts, subtypes and the days inside durations are gone, and the input decides.
+- [files-decided-once](files-decided-once.md): A file is judged once, at the input, and only for the columns that are read.
+- [kafka-starts-and-dates](kafka-starts-and-dates.md): The start is fixed as offsets, and a date only ends batches.
+- [kafka-slow-brokers](kafka-slow-brokers.md): A read is given up only if its leader does not answer.
+- [s3-credentials](s3-credentials.md): AWS's own chain, and the two places where Baton is stricter.
 - [agreeing-with-peers](agreeing-with-peers.md): Where PostgreSQL and DuckDB agree, Baton does. One pass chooses types, and a stored run whose meaning has changed is paused.
 - [lowering-sql](lowering-sql.md): DataFusion parses and types a query. Its optimizer is not run.
 - [binding-names](binding-names.md): Every name is bound to one column before DataFusion sees the query.
@@ -133,6 +140,12 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 
 ## Around the engine
 
+- [one-stop](one-stop.md): How earlier releases are turned away, by checks that they already make.
+- [earlier-runs](earlier-runs.md): No list says which queries kept their meaning. A fork goes on from what was stored.
+- [named-messages](named-messages.md): Control messages are MessagePack with names, and rows stay positional.
+- [lasting-restrictions](lasting-restrictions.md): A restriction is state, which only a command lifts.
+- [encrypting-the-catalog](encrypting-the-catalog.md): The catalog is encrypted whole, and workers keep former keys.
+- [lost-marks-and-misleading-outcomes](lost-marks-and-misleading-outcomes.md): A lost mark of progress waits for an order, and outcomes that misled are refused or named.
 - [splitting-the-worker](splitting-the-worker.md): The worker is eight crates that depend on each other in one direction, each with its own calls.
 - [standard-words](standard-words.md): The coined words and what replaced them; how the circle of imports in `columns` was untied.
 - [delivering-to-postgresql](delivering-to-postgresql.md): One sink writer for each connection; the database itself says what has arrived.
