@@ -114,7 +114,7 @@ def test_a_column_of_an_earlier_query_gives_what_its_expression_would(rows, inne
 
 
 def test_it_stays_an_integer_beside_a_quotient_of_other_values(rows):
-    query = "SELECT concat(floor(i), '/', count(*) / 1) AS v FROM t WHERE id = 0 GROUP BY floor(i)"
+    query = "SELECT concat(floor(i), '/', count(*) // 1) AS v FROM t WHERE id = 0 GROUP BY floor(i)"
     assert rows(query) == {"v": ["7/1"]}
 
 

@@ -99,7 +99,11 @@ XGBOOST = [
 def test_a_prediction_is_the_librarys_own(train, kinds, rows, run_every_way, tmp_path):
     wanted = {f"m{n}": train(tmp_path / f"m{n}", **options)(rows) for n, options in enumerate(kinds)}
     steps = {f"of_{name}": f"SELECT id, predict({name}, {FEATURES}) AS p FROM t" for name in wanted}
-    out = run_every_way(workflow(tmp_path, steps, {name: name for name in wanted}), tmp_path)
+    models = {name: {"path": name} for name in wanted}
+    if train is with_lightgbm:
+        # The last has no split, so its file shows nothing of which features had the categories.
+        models[f"m{len(kinds) - 1}"]["categories"] = ["channel", "region"]
+    out = run_every_way(workflow(tmp_path, steps, models), tmp_path)
     for (name, want), options in zip(wanted.items(), kinds, strict=True):
         np.testing.assert_allclose(predictions(out, f"of_{name}"), want, rtol=1e-6, atol=1e-6, err_msg=str(options))
 
@@ -130,7 +134,7 @@ def test_a_run_keeps_its_model_and_the_next_gets_the_new_one(rows, tmp_path):
         {"s": "SELECT id, risk(amount * one, items, age, channel, region, is_new) AS p FROM t, ticks WHERE $last"},
         {"gbm": "m.txt"},
         functions={"risk": {"args": FEATURES.split(", "), "sql": f"predict(gbm, {FEATURES})"}},
-        inputs={"t": "t.parquet", "ticks": "ticks/{iteration}/"},
+        inputs={"t": "t.parquet", "ticks": {"path": "ticks/{iteration}/", "columns": {"one": "BIGINT"}}},
         loop={"iterations": 2},
     )
     with Fleet(tmp_path / "fleet", 3, members=1) as fleet:

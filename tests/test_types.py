@@ -249,16 +249,26 @@ def write_batches(folder, *types):
     [
         (ZONED, pa.timestamp("us", "Asia/Tokyo"), "Asia/Tokyo"),
         (ZONED, pa.timestamp("us"), NEW_YORK),
-        (pa.timestamp("us"), pa.timestamp("ms"), "Timestamp(ms)"),
-        (pa.duration("s"), pa.duration("ms"), "Duration(ms)"),
         (pa.duration("s"), pa.int64(), "Duration(s)"),
     ],
     ids=str,
 )
-def test_files_that_differ_in_unit_or_zone_are_refused(first, second, words, path, cluster, tmp_path):
+def test_files_that_differ_in_zone_or_kind_are_refused(first, second, words, path, cluster, tmp_path):
     write_batches(tmp_path, first, second)
     message = refusal(cluster, tmp_path, **copy_of(path), loop={"iterations": 2})
     assert words in message and "`x`" in message
+
+
+@pytest.mark.parametrize("kind", [pa.timestamp, pa.duration])
+def test_files_that_differ_in_unit_get_the_finer_unless_it_comes_in_a_later_batch(kind, cluster, tmp_path):
+    for name, units in {"finer": ("ms", "us"), "coarser": ("us", "ms")}.items():
+        write_batches(tmp_path / name, *map(kind, units))
+    for name, path in [("finer", "all/"), ("coarser", "{iteration}/")]:
+        got = answer(cluster, tmp_path / name, **copy_of(path), loop={"iterations": 1 if path == "all/" else 2})
+        assert got["x"].type == kind("us") and sorted(got["x"].cast(pa.int64()).to_pylist()) == [1000, 10**6]
+    (tmp_path / "finer/out").rename(tmp_path / "finer/first")
+    message = refusal(cluster, tmp_path / "finer", **copy_of("{iteration}/"), loop={"iterations": 2})
+    assert "(ms)" in message and "`x`" in message
 
 
 def test_utc_has_several_names(cluster, tmp_path):
@@ -266,7 +276,7 @@ def test_utc_has_several_names(cluster, tmp_path):
     assert answer(cluster, tmp_path, **copy_of("all/"))["x"].to_pylist() == [datetime.fromtimestamp(1, UTC)] * 3
 
 
-# A column's two fields, its type, and its values if it is not text.
+# A column's two fields, its type, and its values if it is not text. One that could be meant otherwise is declared.
 CSV = {
     "zeros": (["-007", "1"], pa.string()),
     "huge": (["1", "1" * 23], pa.decimal128(38, 0), [1, int("1" * 23)]),
@@ -284,7 +294,10 @@ CSV = {
 def test_a_csv_column_gets_a_type_that_loses_nothing(cluster, tmp_path):
     lines = [["row", *CSV], *([str(row), *(fields[row] for fields, *_ in CSV.values())] for row in range(2))]
     (tmp_path / "t.csv").write_text("\n".join(",".join(line) for line in lines))
-    got = answer(cluster, tmp_path, **copy_of("t.csv"))
+    texts = {name: "VARCHAR" for name, (_, data_type, *_) in CSV.items() if data_type == pa.string()}
+    message = refusal(cluster, tmp_path, **copy_of("t.csv"))
+    assert [name for name in CSV if re.search(rf"\b{name}: VARCHAR", message)] == list(texts)
+    got = answer(cluster, tmp_path, **copy_of({"path": "t.csv", "columns": texts}))
     for name, (fields, data_type, *values) in CSV.items():
         assert_same(got[name], pa.array(values[0] if values else fields, data_type), name)
 

@@ -14,4 +14,4 @@
 
 **Cost.** A survey reads one page for each such column and file. A workflow that means the text declares the column `VARCHAR`.
 
-**Left.** The review found a regression: `arg_max(risk, id)` and ordered `string_agg` are refused too. That test in `tests/faults/test_needless_stops.py` is expected to fail. CI found that Polars' sorted enums were refused, which `is_sorted_enum` mends.
+**Later.** The review found a regression: `arg_max(risk, id)` and ordered `string_agg` were refused too, until [only written keys counted](../one-type-system.md). CI found that Polars' sorted enums were refused, which `is_sorted_enum` mends.

@@ -59,7 +59,8 @@ class Lake:
         """A run that has saved one version of the query `total` over `t`, and waits for `tick(2)` to make another."""
         self.tick(1)
         steps = {"totals": f"SELECT total * one AS total FROM ({total}), ticks"}
-        run = self.cluster.submit(self.workflow({"t": source, "ticks": "ticks/{iteration}/"}, steps, 2), self.root)
+        ticks = {"path": "ticks/{iteration}/", "columns": {"one": "BIGINT"}}
+        run = self.cluster.submit(self.workflow({"t": source, "ticks": ticks}, steps, 2), self.root)
         self.cluster.wait_for_version(run, 1)
         return run
 

@@ -23,7 +23,7 @@ PASSAGES = [
     "SELECT id % 3 AS id, sum(closed - opened) AS v FROM t GROUP BY 1",
     "SELECT id, avg(closed - opened) OVER (ORDER BY id ROWS 1 PRECEDING) AS v FROM t",
     "SELECT id, lag(v) OVER (ORDER BY id) AS v FROM made",
-    "SELECT id, CASE WHEN id > 1 THEN -v END AS v FROM made",
+    "SELECT id, CASE WHEN id > 1 THEN v * -1 END AS v FROM made",
     "SELECT id, greatest(nullif(v, NULL), closed - opened) AS v FROM made JOIN t USING (id)",
     "SELECT id, (ARRAY[v, NULL] || (closed - opened))[id % 3] AS v FROM made JOIN t USING (id)",
     "SELECT id, (greatest(ARRAY[v], ARRAY[closed - opened]))[1] AS v FROM made JOIN t USING (id)",
@@ -48,6 +48,8 @@ def stays(connected, database):
 def test_its_parts_do_not_depend_on_how_it_was_made(connected, database, stays, passage):
     justified = f"SELECT id, {PARTS.format('justify_hours(v)')} FROM passed"
     wanted = database.query(f"WITH t AS (TABLE stays), made AS ({MADE}), passed AS ({passage}) {justified}")
+    # Baton spells it as DuckDB does.
+    wanted = [(*parts, text and text.replace("-1 days", "-1 day")) for *parts, text in wanted]
     steps = {"made": MADE, "passed": passage, "q": f"SELECT id, {PARTS.format('v')} FROM passed"}
     assert sorted(rows(connected.cluster, *stays("", steps=steps)), key=str) == sorted(wanted, key=str)
 

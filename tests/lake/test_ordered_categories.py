@@ -66,7 +66,13 @@ def test_a_category_is_taken_where_its_order_changes_nothing(sql, wanted, reader
         ("SELECT max(r) AS v FROM (SELECT 'a' AS r UNION ALL SELECT arg_max(risk, id) FROM t)", {}),
         ("SELECT greatest({r: risk}['r'], 'low') AS v FROM t", {}),
         ("SELECT * FROM t", {"sinks": {"out": {"from": "q", "order_by": "risk"}}}),
-        ("SELECT max(r) AS v FROM s", {"state": {"s": {"start": "SELECT 'a' AS r", "next": "SELECT risk FROM t"}}}),
+        (
+            "",
+            {
+                "state": {"s": {"start": "SELECT 'a' AS r", "next": "SELECT risk FROM risks"}},
+                "steps": {"risks": "SELECT risk FROM t", "q": "SELECT max(r) AS v FROM s"},
+            },
+        ),
         (
             "SELECT rule_score(s) AS v FROM t",
             {"state": {"s": {"start": "SELECT 1 AS rule_id, 'risk > ''low''' AS predicate, 1 AS weight"}}},
