@@ -31,4 +31,5 @@ The price: if the authority and all workers' disks are lost at once, the catalog
 
 ## Speed
 
-FIGURES
+It was not measured, as the only host at hand was overloaded. Each value that a secured worker writes or reads costs one derivation of a key and one pass of the cipher.
+`bench/tls` compares a secured cluster with an open one, and would show it.

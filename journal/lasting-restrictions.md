@@ -44,7 +44,8 @@ written them again with every field. The edition in the submission does, and for
 | Mark the records in one pass after the upgrade | Not built. Until it ends each run is wrongly open or wrongly closed, and a restore needs it again. |
 | Read the submission when a limited client first asks, and remember the edition | Chosen. |
 
-A run that b5b3acb8 accepted with an *input* from such a run has only the sources which that one had noted.
+A run that b5b3acb8 accepted with an *input* from such a run took over its notes, gaps and all. To close every earlier run with such an input would be simplest,
+and would mostly close runs for nothing. So the inputs are followed by id and uid. If one of those runs is deleted, nothing tells its age, and it counts as old.
 
 ## Revocations and deliveries
 

@@ -145,6 +145,7 @@ def test_what_the_release_before_has_stored_still_opens(earlier, tmp_path, monke
     """It kept one submission in the clear, and the other encrypted in its own way."""
     monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
     with SecuredCluster(tmp_path, 2) as cluster:
+        monkeypatch.setattr(cluster, "binary", earlier)
         runs = SmallRuns(cluster, tmp_path)
         runs.put("t/year=2026/a.parquet", {"n": [1]})
         runs.put("a.parquet", {"n": [1]})

@@ -19,7 +19,7 @@ def make_cluster(folder, *options, **variables):
     """Below the allowed root are `open/`, `siu/`, and within that `siu/police/`. Each has a table `t/`."""
     for place, value in [("open", "harmless"), ("siu", SECRET), ("siu/police", SECRET), ("siu2", "harmless")]:
         (folder / "data" / place / "t").mkdir(parents=True)
-        (folder / "data" / place / "t/a.csv").write_text(f"{value}\n{value}\n")
+        (folder / "data" / place / "t/a.csv").write_text(f"{value}\n{value} row\n")
     return SecuredCluster(folder, 2, *options, **variables)
 
 

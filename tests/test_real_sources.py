@@ -106,6 +106,11 @@ def delivering(database, folder, *options):
     return SecuredCluster(folder, 2, *options, BATON_POSTGRES_CLAIMS=url)
 
 
+def wait_for_delivery(cluster, run, version):
+    """It may come after the run's end."""
+    wait_for("a delivery", lambda: cluster.status(run)["deliveries"][0]["version"] == version)
+
+
 def wait_for_version_2_or_a_stop(cluster, run):
     def has_settled():
         [delivery] = cluster.status(run)["deliveries"]
@@ -155,7 +160,7 @@ def test_a_run_stops_delivering_if_its_restriction_loses_its_submitters_group(gr
         cluster.up()
         insider.batch(2, {"name": ["Eve"]}, "open/siu")
         if version == 2:
-            cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == 2)
+            wait_for_delivery(cluster, run, 2)
         wait_for_version_2_or_a_stop(cluster, run)
         assert database.query("SELECT max(_version) FROM hers") == [(version,)]
 
@@ -170,9 +175,6 @@ def test_each_revocation_stops_the_delivery_of_restricted_rows_until_a_resume(ri
             for stream in "siu", "open":
                 ann.batch(version, {"n": [version]}, stream)
 
-        def wait_for_delivery(run, version):
-            cluster.wait_for_status(run, "a delivery", lambda it: it["deliveries"][0]["version"] == version)
-
         def has_settled(version):
             [delivery] = cluster.status(closed)["deliveries"]
             return delivery["version"] == version or REFUSED in (delivery["reason"] or "")
@@ -180,17 +182,17 @@ def test_each_revocation_stops_the_delivery_of_restricted_rows_until_a_resume(ri
         feed(1)
         workflows = [reading(it + "/{iteration}/", **table(it)) | {"loop": {"iterations": 3}} for it in ("siu", "open")]
         closed, unrestricted = map(ann.submit, workflows)
-        wait_for_delivery(closed, 1)
+        wait_for_delivery(cluster, closed, 1)
         for version in 2, 3:
             cluster.command("revoke", "ann")
             feed(version)
-            wait_for_delivery(unrestricted, version)
+            wait_for_delivery(cluster, unrestricted, version)
             cluster.wait_for_version(closed, version)
             wait_for("a stop", lambda version=version: has_settled(version))
             assert database.query("SELECT max(n) FROM siu") == [(version - 1,)]
             assert cluster.analyst("ann").command("resume", closed, check=False).returncode == 1
             cluster.analyst("ann", "--groups", "siu").command("resume", closed)
-            wait_for_delivery(closed, version)
+            wait_for_delivery(cluster, closed, version)
 
 
 def test_nor_does_a_restore_let_a_revoked_persons_run_deliver(tmp_path):
@@ -335,10 +337,11 @@ def test_a_lifted_restriction_opens_no_run_that_met_it_through_another(tmp_path)
         cluster.options += ["--restrict-data", f"{cluster.data}/open/siu=siu"]
         cluster.up()
         insider, _ = people(cluster, tmp_path)
-        secret, plain = [insider.finish(reading(sink)) for sink in sinks]
+        secret, plain = [insider.finish(reading(sink) | {"loop": {"iterations": 3}}) for sink in sinks]
         fork = insider.fork(secret, 1)
+        cluster.wait_for_phase(fork, "finished")
         cluster.command("lift", cluster.data / "open/siu")
-        later = insider.finish(reading(sinks[0])), insider.fork(fork, 1)
+        later = insider.finish(reading(sinks[0])), insider.fork(fork, 2)
         _, outsider = people(cluster, tmp_path)
         for run in plain, insider.fork(plain, 1), insider.finish(reading(sinks[1])):
             assert "Eve" in outsider.column(run, "informant")

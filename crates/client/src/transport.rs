@@ -261,7 +261,8 @@ fn broken(address: &str, error: &reqwest::Error) -> Error {
         return Error::Unreachable(format!("{address} is not trusted, as {why} (BATON_CA names the authority)"));
     }
     let cause = std::iter::successors(error.source(), |&cause| cause.source()).last().unwrap_or(error);
-    match cause.downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
+    // A refusal that is not the system's says whose port it is.
+    match cause.downcast_ref::<std::io::Error>().filter(|it| it.get_ref().is_none()).map(std::io::Error::kind) {
         Some(std::io::ErrorKind::ConnectionRefused) => Error::Down(address.to_owned()),
         _ => Error::Unreachable(format!("{address}: {cause}")),
     }

@@ -165,11 +165,6 @@ impl File {
         self.needs_digest() && !matches!(self.layout, Layout::RowGroups { .. })
     }
 
-    /// Whether its path or its table's log has a value of its rows.
-    pub fn is_in_partition(&self) -> bool {
-        !self.part.partition.is_empty() || self.path.rsplit_once('/').is_some_and(|(folders, _)| folders.contains('='))
-    }
-
     /// Whether the names of its columns are whatever its first row has.
     pub fn has_header_row(&self) -> bool {
         matches!(self.layout, Layout::Records { .. }) && self.slice().is_none() && !self.is_captured()

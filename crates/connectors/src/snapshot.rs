@@ -25,8 +25,7 @@ pub(crate) const ITERATION: &str = "{iteration}";
 const MOST_PREVIEWED_FILES: usize = 256;
 const MOST_PREVIEWED_BYTES: u64 = 16 << 20;
 
-/// A fixed input as it was at submission, or a stream's first batch. It goes to the catalog, unless a submission
-/// finds that it may have a value of a row.
+/// A fixed input as it was at submission, or a stream's first batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Its manifest: its files, by name, with those that are pruned.

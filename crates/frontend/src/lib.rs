@@ -59,7 +59,7 @@ use baton_store::{LocalStore, Store};
 use baton_submission::{Plans, Submissions};
 use futures::future::BoxFuture;
 
-use crate::{pages::Misses, readers::EarlierEditions, request::Request, restore::Uploads, room::Room};
+use crate::{pages::Misses, readers::EarlierRuns, request::Request, restore::Uploads, room::Room};
 
 pub use baton_columns::ipc::{
     arrow_bytes, decode as decode_table, encode as encode_table, from_wire as decode_sink_rows, schema_of,
@@ -83,7 +83,7 @@ pub struct Worker {
     parts: Arc<Parts>,
     clearance: Clearance,
     permission: Option<Arc<Permission>>,
-    earlier_editions: Arc<EarlierEditions>,
+    earlier_runs: Arc<EarlierRuns>,
     misses: Arc<Misses>,
     uploads: Arc<Uploads>,
     room: Arc<Room>,
@@ -139,7 +139,7 @@ impl Worker {
             parts: Arc::new(parts),
             clearance: Clearance::default(),
             permission: None,
-            earlier_editions: Arc::default(),
+            earlier_runs: Arc::default(),
             misses: Arc::default(),
             uploads: Arc::default(),
             room,

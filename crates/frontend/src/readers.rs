@@ -1,20 +1,31 @@
 //! Whether a client may read a run.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use baton_protocol::{Digest, access::Sources, record::RunRecord, view::Refusal};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::Worker;
+use crate::{Worker, unavailable};
 
 /// Runs of earlier editions did not note all the places that links, logs and delivered tables led them to.
 const FIRST_EDITION_WITH_ALL_SOURCES: u32 = 3;
 const JUDGED_AT_ONCE: usize = 32;
 
-/// By uid, the edition of each run from before release 0.2 that has been asked about. Only its submission tells.
+/// By uid, each run from before release 0.2 that has been asked about.
 #[derive(Default)]
-pub(crate) struct EarlierEditions(Mutex<BTreeMap<Digest, u32>>);
+pub(crate) struct EarlierRuns(Mutex<BTreeMap<Digest, EarlierRun>>);
+
+/// What only its submission tells.
+#[derive(Clone)]
+struct EarlierRun {
+    edition: u32,
+    /// The id and the uid of each run that it has an input from.
+    inputs: Vec<(String, String)>,
+}
 
 impl Worker {
     /// The refusal tells only that the id is taken, which a submission would show too.
@@ -49,19 +60,43 @@ impl Worker {
                 .places
                 .clone()
                 .map_or(Cow::Borrowed(sources), |all| Cow::Owned(sources.with_places(all))));
-        } else if sources.are_of_earlier_release() && self.edition_of(record).await? < FIRST_EDITION_WITH_ALL_SOURCES {
+        } else if sources.are_of_earlier_release() && !self.has_noted_all_sources(record).await? {
             return Ok(Cow::Owned(sources.clone().and_anywhere()));
         }
         Ok(Cow::Borrowed(sources))
     }
 
-    async fn edition_of(&self, record: &RunRecord) -> Result<u32, Refusal> {
-        let (known, uid) = (&self.earlier_editions.0, record.facts.submission);
-        if let Some(&edition) = known.lock().get(&uid) {
-            return Ok(edition);
+    /// Such a run has taken over the notes of those that it reads, with their gaps. Nothing is known of one that is deleted.
+    async fn has_noted_all_sources(&self, record: &RunRecord) -> Result<bool, Refusal> {
+        let (mut pending, mut met) = (vec![self.earlier_run(record).await?], BTreeSet::new());
+        while let Some(EarlierRun { edition, inputs }) = pending.pop() {
+            if edition < FIRST_EDITION_WITH_ALL_SOURCES {
+                return Ok(false);
+            }
+            for (id, uid) in inputs {
+                if met.insert(uid.clone()) {
+                    let entry = self.parts.registry.get(&id).await.map_err(unavailable)?;
+                    let Some(other) = entry.live().filter(|it| it.status().uid == uid) else { return Ok(false) };
+                    pending.push(self.earlier_run(other).await?);
+                }
+            }
         }
-        let edition = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?.definition.edition;
-        known.lock().insert(uid, edition);
-        Ok(edition)
+        Ok(true)
+    }
+
+    async fn earlier_run(&self, record: &RunRecord) -> Result<EarlierRun, Refusal> {
+        let (known, uid) = (&self.earlier_runs.0, record.facts.submission);
+        if let Some(run) = known.lock().get(&uid) {
+            return Ok(run.clone());
+        }
+        let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let inputs = submission.inputs.iter().zip(&submission.definition.inputs).filter_map(|(input, snapshot)| {
+            let table = snapshot.table.as_ref().filter(|table| table.format == "run")?;
+            // Its path is `run:ID/TABLE`.
+            Some((input.scope.path.split([':', '/']).nth(1).unwrap_or_default().into(), table.id.clone()))
+        });
+        let run = EarlierRun { edition: submission.definition.edition, inputs: inputs.collect() };
+        known.lock().insert(uid, run.clone());
+        Ok(run)
     }
 }

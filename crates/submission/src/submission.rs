@@ -210,7 +210,7 @@ impl Definition {
         ))
     }
 
-    /// No value of a row may reach the catalog, and only those ranges that plans need.
+    /// Keeps only those ranges that plans need.
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
     }
