@@ -175,8 +175,8 @@ def test_a_pin_holds_up_no_drain_and_goes_by_itself(tmp_path):
         submit(cluster, tmp_path, endless, "run")
         cluster.wait_for_version("run", 1)
         cluster.command("pause", "run")
-        address = cluster.nodes("worker")[0]["address"]
-        assert request(address, "POST", "/v1/backup/runs/run/pin").status == 200
+        address, pin = cluster.nodes("worker")[0]["address"], "/v1/backup/runs/run/pin?holder=1"
+        assert request(address, "POST", pin).status == 200
         version = cluster.status("run")["saved_version"]
 
         def pinned_files():
@@ -187,6 +187,6 @@ def test_a_pin_holds_up_no_drain_and_goes_by_itself(tmp_path):
         cluster.wait_for_version("run", version + 1)
         cluster.command("cancel", "run")
         drain = cluster.stream("drain", "worker-1")
-        wait_for("the drain", lambda: request(address, "PUT", "/v1/backup/runs/run/pin") and drain.poll() is not None)
+        wait_for("the drain", lambda: request(address, "PUT", pin) and drain.poll() is not None)
         assert drain.communicate() and drain.returncode == 0 and pinned_files() == before
         wait_for("the replaced head to go", lambda: pinned_files() < before)

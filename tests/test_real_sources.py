@@ -258,6 +258,28 @@ def test_resume_by_one_who_may_read_the_run_lets_it_deliver(tmp_path):
         assert "has ended" in insider.command("resume", hers, check=False).stderr
 
 
+def test_the_backlog_of_an_earlier_run_waits_if_it_may_have_read_anything(earlier, tmp_path, monkeypatch):
+    """Nothing tells what a deleted run has read."""
+    nowhere = "postgres://nobody@127.0.0.1:1/db"
+    monkeypatch.setitem(baton.__kwdefaults__, "binary", earlier)
+    with Postgres() as database, SecuredCluster(tmp_path, 2, BATON_POSTGRES_CLAIMS=nowhere) as cluster:
+        bob = SmallRuns(cluster.analyst("bob"), tmp_path)
+        monkeypatch.setattr(bob.cluster, "binary", earlier)
+        bob.put("a.parquet", ROWS)
+        sources = {name: bob.finish(reading("a.parquet")) for name in ("deleted", "kept")}
+        runs = [bob.finish(reading({"run": it, "table": "sinks/out"}, **table(name))) for name, it in sources.items()]
+        bob.cluster.command("delete", sources["deleted"])
+        baton("down", "--dir", cluster.folder)
+        monkeypatch.undo()
+        cluster.processes.env |= database.for_secured("claims")
+        cluster.options += ["--restrict-postgres", "unrelated=siu"]
+        cluster.up()
+        assert [wait_for_version_2_or_a_stop(cluster, run)["version"] for run in runs] == [0, 2]
+        assert REFUSED in bob.refusal("resume", runs[0])
+        cluster.command("resume", runs[0])
+        wait_for_delivery(cluster, runs[0], 2)
+
+
 def test_an_admin_who_resumes_a_halted_run_waives_nothing(tmp_path):
     with Postgres() as database, delivering(database, tmp_path) as cluster:
         _, outsider = people(cluster, tmp_path)
