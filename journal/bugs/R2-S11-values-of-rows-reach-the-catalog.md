@@ -1,6 +1,6 @@
 # S11: values of rows reach the catalog (K21)
 
-**State:** fixed.
+**State:** fixed on a secured cluster.
 
 **Found by:** the round's opening check of security.
 
@@ -30,3 +30,4 @@ of the rows may be estimated up to half too high.
 `test_nor_does_a_link` is expected to fail. A wait has no second, full message, so without the path nobody could find the file that holds the run up.
 
 **Later.** The guess and its files are gone, with what was left: [the catalog is encrypted whole](../encrypting-the-catalog.md).
+An open cluster has no secret, so its catalog is in the clear, and P87 stays broken in its strong form.

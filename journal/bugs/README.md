@@ -863,7 +863,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [Q9: an error in a dropped group's key failed every median](R2-Q9-an-error-in-a-medians-key.md) | fixed |
 | [S1: a run over a delivered table was open to those who may not read that table](R2-S1-a-run-over-a-delivered-table-was-open.md) | fixed |
 | [S10: a secured cluster delivered in plain text by default (K15)](R2-S10-a-secured-cluster-delivered-in-plain-text.md) | fixed |
-| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed |
+| [S11: values of rows reach the catalog (K21)](R2-S11-values-of-rows-reach-the-catalog.md) | fixed on a secured cluster |
 | [S12: A backup into an existing folder could be read by all](R2-S12-a-backup-was-readable-by-all.md) | fixed |
 | [S13: `baton_progress`, as an input, listed restricted runs](R2-S13-baton-progress-listed-restricted-runs.md) | fixed |
 | [S14: the cache kept rows after their run and their input were deleted (K21)](R2-S14-the-cache-keeps-rows-of-deleted-runs.md) | fixed |
