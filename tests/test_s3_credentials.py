@@ -154,7 +154,8 @@ def test_a_stream_outlasts_its_credentials_their_issuer_and_a_worker(s3, proxy, 
         add(3)
         cluster.wait_for_phase(run, "finished")
         assert cluster.command("table", run, "sinks/t", "--format", "csv").stdout.split()[1:] == ["1,1", "2,2", "3,3"]
-        assert SECRET not in cluster.logs() and TOKEN not in cluster.logs()
+        logs = "".join(log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
+        assert logs and SECRET not in logs and TOKEN not in logs
 
 
 def test_the_buckets_name_is_in_the_host_or_that_style_is_refused(in_bucket, proxy):

@@ -1,9 +1,7 @@
 """What a run makes of the records that came while it was down for hours, or while its cluster was upgraded."""
 
-import json
-
 from faults.fleet import Fleet, kill, start
-from harness import BATON, baton, wait_for
+from harness import BATON, wait_for
 from harness.command import TIMEOUT_S
 from harness.other_host import on_host
 
@@ -55,25 +53,24 @@ def test_after_an_upgrade_a_fork_goes_on_at_the_next_offsets(earlier, broker, to
     fleet = Fleet(tmp_path / "fleet", 3, members=1, BATON_KAFKA_BUS=broker.address)
     for worker in fleet.workers:
         worker.binary = earlier
-
-    def ask_earlier(*words):
-        return baton(*words, "--cluster", fleet.addresses, env=fleet.env, binary=earlier).stdout.strip()
+    fleet.use_client(earlier)
 
     def has_saved(run, version):
-        return json.loads(ask_earlier("status", run, "--json"))["saved_version"] >= version
+        return fleet.status(run)["saved_version"] >= version
 
     def fork_of(run):
         version = fleet.wait_for_phase(run, "paused")["saved_version"]
         return fleet.command("fork", run, "--at", version).stdout.strip()
 
     with fleet:
-        run, odd_run = (ask_earlier("submit", it.workflow(rejects=True), "--data", tmp_path) for it in (topic, odd))
+        run, odd_run = (it.submit(fleet, rejects=True) for it in (topic, odd))
         with traffic(topic):
             busy = topic.now() // topic.every + 20
             wait_for("the earlier release's batches", lambda: has_saved(run, busy) and has_saved(odd_run, 1))
             kill(fleet.workers)
             for worker in fleet.workers:
                 worker.binary = BATON
+            fleet.use_client(BATON)
             start(fleet.workers)
             fleet.wait_for_workers()
             sent, fork = len(topic.committed), fork_of(run)

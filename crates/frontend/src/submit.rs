@@ -187,7 +187,8 @@ impl Worker {
             )));
         }
         self.parts.registry.confirm(record).await.map_err(unavailable)?;
-        Ok(run_errors::status_with_data(&self.parts.store, record).await)
+        let lag_ms = record.lag_ms(self.parts.fleet.host.now_ms());
+        Ok(RunStatus { lag_ms, ..run_errors::status_with_data(&self.parts.store, record).await })
     }
 }
 

@@ -187,7 +187,10 @@ pub(crate) fn diagnostic(
         true => ("model", "the file of a LightGBM or XGBoost model"),
         false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),
     };
-    let hint = format!("give {wanted}, relative to the data root {data}");
+    let hint = match spec.topic() {
+        Some(_) => "docs/kafka.md describes topics and their connections".into(),
+        None => format!("give {wanted}, relative to the data root {data}"),
+    };
     Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint, mend: None }
 }
 

@@ -191,7 +191,8 @@ impl Client {
             Code::InvalidConfig => InputError::denied(
                 path,
                 format!(
-                    "the brokers in {variable} hang up; its `security.protocol` must be theirs: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL"
+                    "the brokers in {variable} hang up; unless they are down, its `security.protocol` is not theirs: \
+                     PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL"
                 ),
             ),
             Code::SSL => {

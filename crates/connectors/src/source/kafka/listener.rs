@@ -15,8 +15,8 @@ use rdkafka::{ClientContext, config::RDKafkaLogLevel, consumer::ConsumerContext,
 
 /// Another of the connection's brokers has so long to answer.
 const GRACE: Duration = Duration::from_secs(2);
-/// The library's words for a connection that was closed during its handshake, or just after it.
-const SIGNS: [&str; 2] = ["security.protocol", "PLAINTEXT broker listener"];
+/// The library's word for a connection that the other side has closed. It tells them apart by that too.
+const SIGN: &str = "Disconnected";
 
 #[derive(Default)]
 pub(super) struct Listener {
@@ -37,7 +37,7 @@ impl Listener {
 
 impl ClientContext for Listener {
     fn log(&self, _: RDKafkaLogLevel, facility: &str, message: &str) {
-        if facility == "FAIL" && SIGNS.iter().any(|sign| message.contains(sign)) {
+        if facility == "FAIL" && message.contains(SIGN) {
             self.first_hung_up_at.get_or_init(Instant::now);
         }
     }
