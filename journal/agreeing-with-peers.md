@@ -46,7 +46,7 @@ the types of its files. So the value decides: it is cast down and up again, and 
 | difference | reason |
 | --- | --- |
 | A rate of `1.15` from a `WITH`, a `VALUES` or a state table is a `DOUBLE` | A column has one type, whoever reads it. |
-| `sum(n) / count(*)` and `extract(year FROM d) / 10` truncate | The peers agree only if DuckDB's `/` is not the integer one. The examples rely on it. |
+| `sum(n) / count(*)` and `extract(year FROM d) / 10` truncate | The peers agree only if DuckDB's `/` is not the integer one. The examples relied on it. It is [refused now](integer-division.md). |
 | A date plus constant days is a `DATE` | It equals the peers' midnight in every comparison. A timestamp would change the types of sinks and break `due - filed`, for no gain. Only its text and that difference show it. |
 | The hour of `t AT TIME ZONE 'Asia/Tokyo'` | The peers go by the session's zone, which Baton lacks. |
 | `upper('ß')`, `\w` | PostgreSQL's answer depends on the collation. And a change would pause every stored run that calls `lower`. |

@@ -27,7 +27,7 @@ TYPES = {
     "date": "DATE '2024-01-01' + n",
     "date_in_milliseconds": "arrow_cast(DATE '2024-01-01' + n, 'Date64')",
     "time": "CAST(to_timestamp(n) AS TIME)",
-    "timestamp": "to_timestamp_seconds(n)",
+    "timestamp": "arrow_cast(n, 'Timestamp(Second, None)')",
     "zoned_timestamp": "to_timestamp(n) AT TIME ZONE 'Asia/Tokyo'",
     "duration": "to_timestamp(n) - to_timestamp(0)",
     "interval": "CASE WHEN n = 1 THEN INTERVAL '1' DAY WHEN n = 2 THEN INTERVAL '1' MONTH END",

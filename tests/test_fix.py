@@ -23,6 +23,12 @@ MENDED = {
     "escapes": r"""steps: {q: "SELECT '\u00e9\\/\"' AS a,\n n \÷ 2 AS b FROM t", r: 'SELECT ''/'' AS a, 1 ÷ 2 AS b'}""",
     "an alias": "steps:\n  q: &half SELECT n ÷ 2 AS a FROM t\n  r: *half\n",
     "keys": "steps:\n  q: SELECT n ÷ 2 AS n, sum(id ÷ 2) AS s FROM t GROUP BY t.n ÷ 2 HAVING SUM(id ÷ 2) > 0 ORDER BY n ÷ 2 LIMIT 1\n",
+    "sort keys": """steps:
+  q: SELECT DISTINCT n ÷ 2 AS a, x / 2 AS b FROM t ORDER BY -(t.n ÷ 2), x / 2 LIMIT 1
+  r: SELECT n ÷ 2 AS a FROM t GROUP BY 1 ORDER BY -(n ÷ 2), t.n ÷ 2 LIMIT 1
+  s: SELECT DISTINCT ON (n ÷ 2) n ÷ 2 AS a, id FROM t ORDER BY n ÷ 2, id
+  u: SELECT n ÷ 2 AS a, rank() OVER (ORDER BY n ÷ 2) AS b FROM t GROUP BY ROLLUP (n ÷ 2) HAVING grouping(n ÷ 2) = 0
+""",
     "keys of floats": "steps:\n  q: SELECT x::DOUBLE / 2 AS a FROM t GROUP BY CAST(t.x AS DOUBLE) / (2)\n",
     "like names": "steps:\n  q: SELECT (SELECT max(v ÷ 2) FROM (SELECT n v FROM t) u) a, (SELECT max(v / 2) FROM (SELECT x v FROM t) u) b\n",
     "functions": """functions:

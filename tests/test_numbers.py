@@ -110,7 +110,7 @@ def test_a_cast_to_an_integer_rounds(cluster, tmp_path):
         "CAST(2.5 AS INT)": [3] * 3,
         "CAST(CAST(2.5 AS DOUBLE) AS INT)": [2] * 3,
         "CAST([paid, score] AS INT[])": [[20, 0], [0, None], [2, 1]],
-        "CAST({a: paid} AS STRUCT(a INT))": [{"a": 20}, {"a": 0}, {"a": 2}],
+        "CAST({a: paid} AS STRUCT<a INT>)": [{"a": 20}, {"a": 0}, {"a": 2}],
     }
     assert_values(cluster, tmp_path, wanted)
 
@@ -133,6 +133,7 @@ def test_a_constant_is_exact_until_it_meets_a_float(cluster, tmp_path):
         "money * 1.15": [Decimal("115.0000"), Decimal("2.8750"), Decimal("-0.5750")],
         "sum(0.1) OVER (ORDER BY id)": [0.1, 0.2, 0.3],
         "(SELECT sum(0.1) * 3 FROM t HAVING sum(0.1) = 0.3)": [0.9] * 3,
+        "max(n * 1.15) OVER () * 1.1": [126.5] * 3,
         "(SELECT max(v * 100) FROM (SELECT 1.15 AS v FROM t))": [1.15 * 100] * 3,
     }
     assert_values(cluster, tmp_path, wanted)

@@ -178,18 +178,22 @@ def test_an_interval_keeps_its_months(cluster, tmp_path):
 
 # Types that only a query can make: the expression, and then what pyarrow and DuckDB read.
 COMPUTED = {
-    "seconds": ("from_unixtime(1704067200)", datetime(2024, 1, 1), "TIMESTAMP"),
+    "seconds": ("arrow_cast(1704067200, 'Timestamp(Second, None)')", datetime(2024, 1, 1), "TIMESTAMP"),
     "zoned": (
         """arrow_cast(1704067200, 'Timestamp(Second, Some("+0530"))')""",
         datetime(2024, 1, 1, tzinfo=UTC),
         "TIMESTAMP WITH TIME ZONE",
     ),
     "nested": (
-        "[named_struct('t', from_unixtime(1))]",
+        "[named_struct('t', arrow_cast(1, 'Timestamp(Second, None)'))]",
         [{"t": datetime(1970, 1, 1, 0, 0, 1)}],
         "STRUCT(t TIMESTAMP)[]",
     ),
-    "mapped": ("map(['a'], [from_unixtime(0)])", [("a", datetime(1970, 1, 1))], "MAP(VARCHAR, TIMESTAMP)"),
+    "mapped": (
+        "map(['a'], [arrow_cast(0, 'Timestamp(Second, None)')])",
+        [("a", datetime(1970, 1, 1))],
+        "MAP(VARCHAR, TIMESTAMP)",
+    ),
     "date64": ("arrow_cast(DATE '1969-02-03', 'Date64')", date(1969, 2, 3), "DATE"),
     "time32": ("arrow_cast(TIME '01:02:03', 'Time32(Second)')", time(1, 2, 3), "TIME"),
     "wait": ("from_unixtime(7) - from_unixtime(2)", timedelta(seconds=5), "BIGINT"),
@@ -212,7 +216,7 @@ def test_computed_types_are_written_with_their_meaning_and_keep_their_digest(clu
 def test_the_same_bits_with_another_meaning_have_another_digest(cluster, tmp_path):
     values = ["CAST(12.34 AS DECIMAL(10, 2))", "CAST(1.234 AS DECIMAL(10, 3))", "0", "0e0", "CAST(0 AS INT)"]
     values += ["DATE '1970-01-01'", "to_timestamp_seconds(0)", "to_timestamp_millis(0)"]
-    values += ["CAST(to_timestamp(0) AS TIMESTAMPTZ)", f"[{values[0]}]", f"[{values[1]}]"]
+    values += ["CAST(to_timestamp_millis(0) AS TIMESTAMP(3))", f"[{values[0]}]", f"[{values[1]}]"]
     values += ["named_struct('a', 0)", "named_struct('b', 0)"]
     digests = set()
     for number, column in enumerate([*(f"{value} AS x" for value in values), "0 AS y"]):

@@ -91,7 +91,7 @@ KEYS = {
     "zero": ("round(-2e-1)", ["0", "-0"], ["0.1"]),
     "nan": ("-CAST('NaN' AS FLOAT)", [], ["0"]),
     "day": ("DATE '2024-02-29'", [], ["2024-02-29T12:00:00"]),
-    "second": ("to_timestamp_seconds(86400)", ["1970-01-02 00:00:00.000"], ["1970-01-02T00:00:00.5"]),
+    "second": ("arrow_cast(86400, 'Timestamp(Second, None)')", ["1970-01-02 00:00:00.000"], ["1970-01-02T00:00:00.5"]),
     "far": ("arrow_cast(9000000000000000, 'Timestamp(Second, None)')", [], []),
     "length": ("arrow_cast(90, 'Duration(Second)')", [], ["PT91S"]),
     "a=b": ("'c=d'", [], ["c"]),

@@ -13,5 +13,6 @@
 **Cost.** More quotients take 256 bits. A run that sums 80 million quotients of a `DECIMAL(14,2)` [took 217 ms for 166](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.31 times as long as with a42355aa. Every run of an earlier release with such a quotient or `avg` is paused.
 
 **Left.** PostgreSQL rounds at another place, often the 16th. Where the repeating digits differ, as in sevenths, a product can fall on the other side of a tie.
+That is no fault: no decimal holds a seventh, and the two peers disagree with each other.
 
 **Attempts that failed.** The first rounded only the means of wide sums, so the last digit depended on the plan. `tests/editions` showed it. Both paths share one division.

@@ -1,6 +1,6 @@
 # N: `floor(days / 7) / 52` was truncated
 
-**State:** fixed. **Found by:** the second independent check of SQL, models and forks.
+**State:** ended by a new rule: [`/` of two integers is refused](../integer-division.md). The fix below is gone. **Found by:** the second independent check of SQL, models and forks.
 
 **How it showed.** It was 0 for 91 days, where both peers give 0.25.
 

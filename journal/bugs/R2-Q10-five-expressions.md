@@ -1,6 +1,6 @@
 # Q10: five rare expressions differed from both PostgreSQL and DuckDB
 
-**State:** fixed, and open for the cases under Left. **Found by:** the round's opening check of SQL.
+**State:** fixed, but for the last bit of `sin` and `exp`, which is no fault. **Found by:** the round's opening check of SQL.
 
 **How it showed.** `~n + 1`; the hour of a duration times 2; `INTERVAL '1.3 years'`; `split_part` with a negative count and delimiters that overlap; the last bit of `power(10, -11)`.
 Their neighbours differed too: sums of durations, `'1.35 months'`, `'1.3 weeks'`, `INTERVAL '1.5' DAY`, and `INTERVAL '1 month 1 day' * 0.99`. `~` of a `BIGINT UNSIGNED` failed.
@@ -12,11 +12,11 @@ A negative count becomes one from the left. `power` is `pxfm`'s, which gives the
 `INTERVAL '1.5' DAY` is refused: both peers drop the half, which its writer has hardly meant.
 
 **Test.** `test_a_rare_expression_gives_what_both_peers_give` in `tests/test_any_depth.py`, and the last lines of `numbers.sql`, `texts.sql` and `times.sql` in `tests/peers/expressions/`.
-`tests/test_peers.py::test_the_last_bit_is_the_one_that_both_peers_give` is expected to fail.
+`test_a_function_of_floats_differs_from_the_peers_in_the_last_bit_at_most` in `tests/test_peers.py` bounds the rest.
 
 **Cost.** `power` goes row by row, unless its exponent is 2. A run that sums 80 million powers [took 209 ms for 108](../what-the-fixes-cost.md#with-the-fixes-since-ab9d6347), 1.94 times as long as with a42355aa. A run of an earlier release that may have it is paused.
 
-**Left.** A duration [in state](R2-N-sql-a-column-forgets-how-it-was-computed.md) has only its length. The last bit of `sin`, `exp` and their kin can differ from both peers'.
+**Left.** The last bit of `sin`, `exp` and their kin can differ from both peers'.
 
 **Why that bit has no fix.** The peers take it from the host's C library, which picks its code by the processor. With glibc 2.36 both give 37.524723159601 for `exp(3.625)`.
 Without fused multiply-add (`GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4`) both give 37.524723159600995. Of the first 20,001 multiples of 1/64, 15 differ so for `exp` and 23 for `sin`.

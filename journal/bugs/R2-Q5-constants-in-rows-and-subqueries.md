@@ -14,4 +14,4 @@
 
 **Cost.** A run of an earlier release that may have it is paused.
 
-**Left.** A column of a table in a `FROM`, an aggregate and an `unnest` are `DOUBLE`s if they are made of such constants. That is the manual's first exception.
+**Since then** a constant is [exact beside integers too](../exact-constants.md). A column of a table in a `FROM` is still a `DOUBLE`, which is the manual's first exception.

@@ -829,7 +829,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: a `next` lost its fraction to a `DECIMAL(38, 0)`](R2-N-sql-a-next-was-rounded-to-a-whole-decimal.md) | fixed |
 | [N: A quotient made a `DOUBLE` of a rounded key beside it](R2-N-sql-a-quotient-made-a-rounded-key-a-double.md) | fixed |
 | [N: a pro-rata amount was a cent short](R2-N-sql-a-quotient-was-cut.md) | fixed |
-| [N: `floor(days / 7) / 52` was truncated](R2-N-sql-a-rounded-integer-was-divided-as-one.md) | fixed |
+| [N: `floor(days / 7) / 52` was truncated](R2-N-sql-a-rounded-integer-was-divided-as-one.md) | ended by a new rule |
 | [N: a time with a zone minus a date was an hour off](R2-N-sql-a-zoned-time-minus-a-date.md) | fixed |
 | [N: an unknown unit of a constant failed the run](R2-N-sql-an-unknown-unit-of-a-constant-failed-the-run.md) | fixed |
 | [N: `date_bin` read its origin in UTC](R2-N-sql-bins-began-in-utc.md) | fixed |
@@ -851,7 +851,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [`why --not` said that a sink had a row that it never released](R2-N-why-a-sink-had-a-row-that-it-never-released.md) | fixed |
 | [`why` marked rules that did not hit the row shown](R2-N-why-marked-rules-that-did-not-hit.md) | fixed |
 | [Q1: a function that gives a constant flagged other rows](R2-Q1-a-functions-constant.md) | fixed |
-| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed, and open for the cases under Left |
+| [Q10: five rare expressions differed from both PostgreSQL and DuckDB](R2-Q10-five-expressions.md) | fixed |
 | [Q11: an item of `array_agg` was refused](R2-Q11-an-item-of-array-agg.md) | fixed |
 | [Q2: the upper tercile was one row too high](R2-Q2-the-upper-tercile.md) | fixed |
 | [Q3: `arg_max` by a pair took NULL for the least](R2-Q3-arg-max-by-a-pair.md) | fixed |

@@ -20,7 +20,7 @@ FORMS = {
         "abs({int})",
         "greatest({int}, {int})",
         "least({int}, {int})",
-        "CAST({float} AS BIGINT)",
+        "CAST(CAST({float} AS DOUBLE) AS BIGINT)",  # The oracles read a constant as a float, whose half goes to even.
         "CAST(length({text}) AS BIGINT)",
     ],
     "float": ["({float} + {float})", "({float} - {int})", "({float} * 0.5)", "abs({float})", "CAST({int} AS DOUBLE)"],

@@ -28,7 +28,7 @@ def translate(sql, params=None):
     for token in _tokens(sql):
         word = token.upper()
         if re.fullmatch(r"\d+\.\d*", token):
-            token += "e0"  # DuckDB would read 0.5 as a decimal.
+            token += "e0"  # A column of 0.5 is a DOUBLE. test_numbers.py and test_peers.py check that it is exact.
         elif token[0] == "$" and token[1:] in (params or {}):
             token = _constant(params[token[1:]])
         elif word in ("SEMI", "ANTI") and out[-1].upper() == "LEFT":

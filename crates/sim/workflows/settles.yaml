@@ -8,9 +8,9 @@ loop:
 state:
   clock:
     start: SELECT 0 AS tick, 1.5 AS level
-    next: SELECT $iteration, c.level // 2 + m.mean FROM clock c CROSS JOIN mean m
+    next: SELECT $iteration, c.level / 2 + m.mean FROM clock c CROSS JOIN mean m
 steps:
-  weighed: SELECT id, kind, amount // (level + id) AS weight, tick AS seen_weigh FROM events CROSS JOIN clock
+  weighed: SELECT id, kind, amount / (level + id) AS weight, tick AS seen_weigh FROM events CROSS JOIN clock
   mean: SELECT avg(weight) AS mean FROM weighed
   ranked: SELECT *, row_number() OVER (PARTITION BY kind ORDER BY weight DESC) AS place FROM weighed
   leaders: SELECT r.*, c.tick AS seen_rank FROM ranked r CROSS JOIN clock c WHERE place <= 2

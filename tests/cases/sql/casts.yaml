@@ -1,4 +1,4 @@
-# Casts between numbers, text and booleans. A float is truncated on its way to an integer.
+# Casts between numbers, text and booleans. A float is rounded on its way to an integer.
 name: casts
 inputs:
   sales: sales/
@@ -27,5 +27,5 @@ data:
     FROM range(300) t(i)
 expect:
   sinks/by_hand:
-    - [1, 2, -2]
-    - [2, 9, -9]
+    - [1, 3, -3]
+    - [2, 10, -10]

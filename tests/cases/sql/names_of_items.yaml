@@ -9,7 +9,7 @@ steps:
   repeated: SELECT id, day % 3 - 2 * day AS day FROM claims ORDER BY day % 3 - 2 * day, id LIMIT 3
   repeated_key: |
     SELECT amount // 2000 AS amount, count(*) AS n FROM claims GROUP BY amount // 2000 ORDER BY amount // 2000 DESC LIMIT 2
-  repeated_on: SELECT DISTINCT ON (day // 2) day // 2 AS day, id FROM claims ORDER BY day / 2, id DESC
+  repeated_on: SELECT DISTINCT ON (day // 2) day // 2 AS day, id FROM claims ORDER BY day // 2, id DESC
   respelt: |
     SELECT abs(day - 2) AS day, count(*) AS n FROM claims GROUP BY 1 ORDER BY ABS((Day) - 2) LIMIT 1
   distinct_key: SELECT DISTINCT ON (day % 2) day + 1 AS day, id FROM claims ORDER BY day % 2, id DESC

@@ -1,10 +1,9 @@
 @integer = SMALLINT ; INTEGER ; BIGINT
 @fraction = DECIMAL(12, 2) ; DECIMAL(18, 1) ; NUMERIC(20) ; NUMERIC ; DOUBLE PRECISION ; REAL ; FLOAT8
 
--- A cast of a float to an integer truncates, on purpose, and is not here.
 CAST({{h ; i ; w ; m ; r ; digits}} AS {{INTEGER ; BIGINT ; @fraction}})
 CAST({{x ; n ; 1.005 ; 2.675 ; -0.125 ; x / 2 ; CAST(r AS FLOAT8)}} AS @fraction)
-CAST({{m * 0.5 ; m / 4 ; r * 100}} AS INTEGER)
+CAST({{m * 0.5 ; m / 4 ; r * 100 ; n * 0.5 ; 2.5 ; CAST(n AS FLOAT8) / 2 ; x ; f}} AS INTEGER)
 CAST({{n ; m}} AS {{SMALLINT ; DECIMAL(4, 2)}})
 CAST({{'12' ; ' 12 ' ; '+12' ; '-0' ; '12.5' ; '1e3' ; '' ; 'abc' ; '1,000' ; '.5' ; '1.005' ; '12.'}} AS {{INTEGER ; DECIMAL(12, 2) ; FLOAT8}})
 CAST({{'NaN' ; 'inf' ; '-Infinity'}} AS FLOAT8)

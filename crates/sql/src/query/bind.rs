@@ -65,7 +65,7 @@ impl Binder {
             self.own_functions.push(RuleSetFunction::of(call, position, *state, weight));
         }
         self.relation_planners.push(Arc::new(Relations));
-        self.plan(query).map(|plan| (plan, resolved.names, slashes.of_integers()))
+        self.plan(query).map(|plan| (plan, resolved.names, resolved.repeats.add_to(slashes.of_integers())))
     }
 
     fn follow_slashes(&mut self, syntax: &mut impl ast::VisitMut) -> Arc<Slashes> {

@@ -100,10 +100,29 @@ pub(super) fn unmarked(expr: &ast::Expr) -> ast::Expr {
     expr
 }
 
+/// The slashes of sort keys that have given way to the items that they repeat, each beside the item's.
+#[derive(Debug, Default)]
+pub struct Repeats(Vec<(Slash, Slash)>);
+
+impl Repeats {
+    pub(super) fn note(&mut self, key: &ast::Expr, item: &ast::Expr) {
+        let slashes = |expr: &ast::Expr| Slashes::take_from(&mut expr.clone()).marks;
+        self.0.extend(slashes(key).into_iter().zip(slashes(item)));
+    }
+
+    /// Adds those that repeat one of `slashes`.
+    pub(super) fn add_to(self, mut slashes: Vec<Slash>) -> Vec<Slash> {
+        for (repeat, original) in self.0 {
+            slashes.extend(slashes.contains(&original).then_some(repeat));
+        }
+        slashes
+    }
+}
+
 /// The slashes of one query.
 #[derive(Debug, Default)]
 pub struct Slashes {
-    marks: Vec<Ident>,
+    marks: Vec<Slash>,
     /// For each that has been planned, its position in `marks` and the key of its quotient.
     planned: Mutex<Vec<(usize, u64)>>,
     of_integers: Arc<OfIntegers>,
@@ -119,7 +138,7 @@ impl Slashes {
         _ = ast::visit_expressions_mut(syntax, |part| {
             if let Some((mark, value)) = as_divisor(part) {
                 disguise(value, number(marks.len()));
-                marks.push(mark.clone());
+                marks.push(Slash { function: mark.value.strip_prefix('/').map(str::to_owned), span: mark.span });
                 *part = take(value);
             }
             ControlFlow::<()>::Continue(())
@@ -130,11 +149,7 @@ impl Slashes {
     /// Those that divide integers, once the types have been chosen.
     pub(super) fn of_integers(&self) -> Vec<Slash> {
         let (planned, of_integers) = (self.planned.lock().unwrap(), self.of_integers.lock().unwrap());
-        let slash = |&(at, key): &(usize, u64)| {
-            let Ident { value, span, .. } = &self.marks[at];
-            let function = value.strip_prefix('/').map(str::to_owned);
-            of_integers.contains(&key).then_some(Slash { function, span: *span })
-        };
+        let slash = |&(at, key): &(usize, u64)| of_integers.contains(&key).then(|| self.marks[at].clone());
         let mut slashes = Vec::from_iter(planned.iter().filter_map(slash));
         slashes.sort();
         slashes.dedup();

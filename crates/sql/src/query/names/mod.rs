@@ -27,7 +27,7 @@ pub use self::{
     path::{path_of, separate_path, with_fields},
     sets::SetOperation,
 };
-use super::{folded, quoted};
+use super::{folded, quoted, slashes::Repeats};
 use crate::{sql_error::SqlError, unique::Marks};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -38,6 +38,7 @@ pub struct Resolved {
     /// The names of its columns as they were written, which may repeat.
     pub names: Vec<String>,
     pub rule_calls: Vec<RuleCall>,
+    pub repeats: Repeats,
 }
 
 /// A call of `rule_score` or `rules_hit`. It has no arguments, and its name is [`RuleCall::name`].

@@ -50,6 +50,7 @@ impl Resolver<'_> {
             position = items.iter().position(|item| bare(&item.value) == bare(key));
         }
         let Some(position) = position else { return Ok(Some(key)) };
+        self.resolved.repeats.note(key, &items[position].value);
         *key = number(position + 1);
         Ok(None)
     }
@@ -121,12 +122,16 @@ impl Splitter<'_, '_> {
             return Ok(None);
         }
         if let Some(item) = self.items.iter().chain(&self.hidden).find(|item| bare(&item.value) == part) {
+            self.resolver.resolved.repeats.note(part, &item.value);
             return Ok(Some(item.output.clone()));
         }
         if let Some(meanings) = &self.distinct {
             let meaning = Meaning::of(part);
             return match meanings.iter().position(|other| *other == meaning) {
-                Some(at) => Ok(Some(self.items[at].output.clone())),
+                Some(at) => {
+                    self.resolver.resolved.repeats.note(part, &self.items[at].value);
+                    Ok(Some(self.items[at].output.clone()))
+                }
                 None if is_of_from || spans_rows(part) || is_rule_call(part) => Err(not_selected(part)),
                 None => Ok(None),
             };

@@ -85,12 +85,13 @@ fn in_own_expressions(
     Ok(Transformed::new_transformed(operator, has_changed))
 }
 
-/// The argument, if it is a call of `sum`.
+/// The argument, if it is a call of `sum`, or of another aggregate that is exact for decimals.
 fn summed(expr: &mut Expr) -> Option<&mut Expr> {
+    let is_exact = |name: &str| matches!(name, "sum" | "min" | "max");
     match expr {
         Expr::Alias(it) => summed(&mut it.expr),
-        Expr::AggregateFunction(call) if call.func.name() == "sum" => call.params.args.first_mut(),
-        Expr::WindowFunction(call) if call.fun.name() == "sum" => call.params.args.first_mut(),
+        Expr::AggregateFunction(call) if is_exact(call.func.name()) => call.params.args.first_mut(),
+        Expr::WindowFunction(call) if is_exact(call.fun.name()) => call.params.args.first_mut(),
         _ => None,
     }
 }
