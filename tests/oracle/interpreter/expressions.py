@@ -17,7 +17,8 @@ class _Workflows(Postgres):
 
 def parse(sql):
     """PostgreSQL's `/` is the workflows' `//`."""
-    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql).replace("//", "/"), read=_Workflows)
+    sql = re.sub(r"('[^']*')|//", lambda match: match[1] or "/", sql)
+    return sqlglot.parse_one(re.sub(r"\$(iteration|last)\b", r"__\1", sql), read=_Workflows)
 
 
 def operands(node, connective=exp.And):
