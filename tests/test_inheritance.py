@@ -248,7 +248,7 @@ def test_a_fork_is_refused_if_it_needs_more_of_a_later_refresh_than_is_left(runs
 def test_a_preview_reads_another_runs_table_anew(runs, cluster):
     write_days(runs, days=[1])
     cluster.wait_for_version(source := runs.submit(DAILY), 1)
-    workflow = {"inputs": {"t": {"run": source, "table": "sinks/out"}}, "loop": {"iterations": 1}}
+    workflow = {"inputs": {"t": {"run": source, "table": "sinks/out", "refresh": 10}}, "loop": {"iterations": 1}}
     reader = runs.finish(workflow | giving("SELECT max(paid) AS most FROM t"))
     write_days(runs, days=(2, 3, 4))
     cluster.wait_for_phase(source, "finished")

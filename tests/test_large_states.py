@@ -57,7 +57,9 @@ def test_so_it_does_in_a_longer_loop_that_no_sink_holds_back(tmp_path, attempt):
 
 
 @pytest.mark.alone
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-H12-a-large-state-takes-a-worker-far-past-its-budget.md"
+)
 def test_so_does_a_worker_with_a_far_smaller_budget_than_its_coordinators(tmp_path):
     write_claims(tmp_path, 2 * ROWS)
     joined = NOTES.replace("AS ids FROM notes", "AS ids FROM notes JOIN claims USING (id, note)")

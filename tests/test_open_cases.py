@@ -1,8 +1,7 @@
-"""Open bugs of restored runs."""
+"""Restored runs that must wait: for their files, or for a step by hand."""
 
 import shutil
 
-import pytest
 from deltalake import write_deltalake
 
 from harness import Cluster, wait_for
@@ -12,11 +11,6 @@ from test_backup_commits import feed
 from test_delivery_histories import begin, reach, table, take_over
 from test_postgres import wait_for_reason
 from test_real_sources import ROWS
-
-
-def known(bug):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{bug}")
-
 
 OVER_DELTA = """
 inputs: {t: delta/}

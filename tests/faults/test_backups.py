@@ -10,7 +10,7 @@ from harness.feed import FedRun
 from .fleet import Fleet
 
 READER = """
-inputs: {today: "days/{iteration}/", queue: {run: RUN, table: sinks/queue}}
+inputs: {today: "days/{iteration}/", queue: {run: RUN, table: sinks/queue, version: 6}}
 loop: {iterations: 24}
 steps: {n: "SELECT count(*) AS n, sum(queue.id) AS ids FROM queue, today"}
 sinks: {n: {from: n}}

@@ -159,7 +159,9 @@ def test_a_run_that_crashes_every_worker_in_planning_does_so_once_and_then_costs
         fleet.resume_harmless(bad)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-K32-a-wide-run-crashes-many-workers-at-once.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-K32-a-wide-run-crashes-many-workers-at-once.md"
+)
 def test_the_first_attempt_of_such_a_run_costs_two_workers_at_most(tmp_path, cache):
     with WiredFleet(tmp_path, cache, "compute", "deadly-") as fleet:
         crash_in_planning(fleet, fleet.fed_run("bad", DEADLY), "late")

@@ -278,7 +278,9 @@ def test_so_is_such_an_iceberg_table_with_its_newest_columns(tmp_path):
         assert total_of(fleet, run) == CENTS[:ROWS].sum()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-N-lake-a-busy-delta-table-was-refused.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/R2-N-lake-a-busy-delta-table-was-refused.md"
+)
 def test_and_such_copies_of_an_iceberg_table(tmp_path):
     """Every vote finds them as here: each has one commit more than the one before."""
     table = Table("iceberg", tmp_path)

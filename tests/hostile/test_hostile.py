@@ -40,7 +40,7 @@ def innocent(tmp_path_factory):
 )
 def test_a_hostile_case_harms_no_one_else(case, innocent, claims, tmp_path, request):
     if case.known_bug:
-        request.applymarker(pytest.mark.xfail(reason=case.known_bug, strict=True))
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=case.known_bug))
     workflow, data = case.write(tmp_path, claims)
     with contextlib.ExitStack() as stack:
         variables = {"BATON_POSTGRES_DB": stack.enter_context(Postgres()).url} if case.delivery else {}

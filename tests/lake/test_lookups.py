@@ -138,7 +138,7 @@ def test_a_default_may_be_empty_early_or_nested(folder_lake, tmp_path):
     assert read(folder_lake, newest(table)) == [[("who", it), *rest] for it in (None, {"age": 4, "town": "Bern"})]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/R2-A11-sound-tables-were-refused.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/R2-A11-sound-tables-were-refused.md")
 def test_a_default_may_be_any_bytes(folder_lake, tmp_path):
     table = create(folder_lake, pa.table({"id": [1]}))
     metadata = json.loads((file := tmp_path / "data" / newest(table)).read_text())

@@ -1,7 +1,7 @@
 //! Decides whether a read that has failed on one worker is that machine's fault, or the run's error.
 //!
 //! It is the run's error only if no worker can do that read, and more than half of the machines have looked and found
-//! the file changed or removed. A machine that is silent, or that cannot see the data at all, is no witness of that.
+//! the file changed. A machine that is silent, or that cannot see the data at all, is no witness of that.
 
 use std::{collections::BTreeSet, time::Duration};
 

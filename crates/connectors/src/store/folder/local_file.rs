@@ -50,7 +50,6 @@ impl LocalFile {
         };
         let (handle, bytes) = mount::call(root, path, 0, move |root, path| {
             let handle = confine::with(root.join(path), open).map_err(|error| match error.kind() {
-                // Only a `Probe` knows enough to tell whether it has been removed.
                 ErrorKind::NotFound => {
                     InputError::missing(path, format!("is not in {}; is it mounted?", root.display()))
                 }
