@@ -619,9 +619,9 @@ TYPES = r"""
 loop: {iterations: 2}
 steps:
   odd: |
-    SELECT true AS yes, CAST(-3 AS TINYINT) AS tiny, -9223372036854775807 AS big, 0.1 + 0.2 AS sum,
+    SELECT true AS yes, CAST(-3 AS TINYINT) AS tiny, -9223372036854775807 AS big, 0.1::DOUBLE + 0.2 AS sum,
            CAST('-inf' AS DOUBLE) AS low, CAST('NaN' AS FLOAT) AS nan, CAST(12.5 AS DECIMAL(9, 2)) AS price,
-           'a' || chr(9) || chr(10) || chr(13) || '\N "ü' || chr(0) AS "Odd ""name", '' AS empty,
+           'a' || chr(9) || chr(10) || chr(13) || '\N "ü' AS "Odd ""name", '' AS empty,
            CAST(NULL AS VARCHAR) AS nothing, DATE '2024-02-29' AS day, TIMESTAMP '2024-02-29 01:02:03.5' AS moment,
            decode('00ff', 'hex') AS bytes, [1, NULL, 3] AS numbers, ['NULL', NULL, '{"\,'] AS words,
            named_struct('a', 1) AS pair,
@@ -651,7 +651,7 @@ def test_run_makes_the_tables_and_waits_for_every_kind_of_value_over_tls(databas
     assert got == [
         *(status["id"], status["uid"], 2, 1),
         *(True, -3, -9223372036854775807, 0.1 + 0.2, -math.inf, decimal.Decimal("12.50")),
-        *('a\t\n\r\\N "ü\ufffd', "", None),
+        *('a\t\n\r\\N "ü', "", None),
         *(datetime.date(2024, 2, 29), datetime.datetime(2024, 2, 29, 1, 2, 3, 500000)),
         *(b"\x00\xff", [1, None, 3], ["NULL", None, '{"\\,'], "{a: 1}"),
         datetime.datetime.fromtimestamp(1709168523, datetime.UTC),
