@@ -330,7 +330,7 @@ def test_a_folder_that_is_written_anew_under_other_names_pauses_the_run_until_it
         write("tuesday")
         restart_cold(fleet)
         paused = fleet.wait_for_pause(run, "no worker sees")
-        assert "monday" in paused["reason"]
+        assert all(words in paused["reason"] for words in ("monday", "put it back", "baton cancel"))
         fleet.wait_for_phase(submit(fleet, SUMS % 2, tmp_path / "data"), "finished")
         write("monday")
         fleet.wait_for_version(run, paused["saved_version"] + 1)

@@ -77,8 +77,11 @@ impl RetryStatus {
 
     /// What a run's status says of it.
     pub fn reason(&self) -> Option<String> {
-        let state =
-            if self.lacks_input { "no worker sees an input, and the run goes on when it is back" } else { "retrying" };
+        let state = if self.lacks_input {
+            "no worker sees an input; mount it or put it back, and the run goes on by itself, or else `baton cancel` it"
+        } else {
+            "retrying"
+        };
         self.cause.as_ref().map(|cause| format!("{state}: {cause}"))
     }
 }
