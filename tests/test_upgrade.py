@@ -4,13 +4,14 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 
 import pytest
 
 from harness import Cluster, baton, wait_for
 from harness.postgres import Postgres
-from test_backup import submit
+from test_backup import answer, submit
 from test_backup_commits import feed
 from test_postgres import delivery
 
@@ -113,6 +114,7 @@ def test_a_fork_goes_on_delivering_while_a_worker_is_killed(upgrade, history):
             cluster.wait_for_version(run, 7)
     upgrade.stop_once(present)
     if history == "paused":
+        upgrade.way_on(run)
         cluster.command("resume", run)
     elif history == "undelivered":
         upgrade.database.query("ALTER TABLE queue DROP CONSTRAINT held")
@@ -156,3 +158,148 @@ def test_a_finished_run_is_read_whole_and_never_computed_again(upgrade):
     assert json.loads(cluster.command("show", "small", "--json").stdout)["workflow"] == SMALL
     refused = cluster.command("preview", "small", "s", check=False)
     assert refused.returncode == 1 and "another release" in refused.stderr
+
+
+def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade):
+    upgrade.stop_once(upgrade.begin())
+    fork = upgrade.way_on("live")
+    file = upgrade.data / "w.yaml"
+    file.write_text(file.read_text().replace("0 AS k, 0 AS total", "0 AS total, 0 AS k"))
+    refused = upgrade.cluster.command(*fork, check=False)
+    assert refused.returncode == 1 and "with these columns: k, total" in refused.stderr
+
+
+def test_a_fork_needs_none_of_the_old_batches(upgrade):
+    upgrade.stop_once(upgrade.begin())
+    for batch in range(1, 6):
+        shutil.rmtree(upgrade.data / f"days/{batch}")
+    cluster, file = upgrade.cluster, upgrade.data / "w.yaml"
+    file.write_text(cluster.command("show", "live", "--workflow").stdout)
+    fork = "fork", "live", "--at", 5, "--file", file, "--deliver"
+    assert "//" in cluster.command(*fork, check=False).stderr
+    upgrade.assert_delivers(cluster.command(*fork, "--fix").stdout.split()[-1], 9)
+
+
+def test_a_fork_that_has_saved_nothing_still_starts_its_new_tables(upgrade):
+    present, cluster, file = upgrade.begin(), upgrade.cluster, upgrade.data / "more.yaml"
+    more = LIVE.replace("RULE", "n >= 4").replace("state:", "state:\n  u: {start: SELECT 7 AS seven}")
+    more = more.replace("carry:", "carry:\n  v: {key: [j], start: SELECT 7 AS j}")
+    file.write_text(more.replace("totals, t\n", "totals, t, u, v WHERE seven = j\n"))
+    wait_for("the delivery", lambda: delivery(cluster, "live")["version"] == 5)
+    cluster.command("fork", "live", "--at", 5, "--file", file, "--deliver", "--id", "more")
+    cluster.command("delete", "live", "--force")
+    upgrade.stop_once(present)
+    upgrade.assert_delivers(cluster.command(*upgrade.way_on("more")).stdout.strip(), 9)
+
+
+def test_a_backup_of_the_release_before_is_restored_and_forked(upgrade, tmp_path):
+    present = upgrade.begin()
+    wait_for("the delivery", lambda: delivery(upgrade.cluster, "live")["version"] == 5)
+    upgrade.cluster.command("backup", "--to", tmp_path / "backups")
+    upgrade.cluster.processes.kill()
+    upgrade.cluster = Cluster(tmp_path / "restored", 3, BATON_POSTGRES_CLAIMS=upgrade.database.url)
+    assert upgrade.cluster.binary == present
+    upgrade.cluster.up()
+    upgrade.cluster.command("restore", "--from", tmp_path / "backups", "--deliver")
+    upgrade.assert_delivers(upgrade.cluster.command(*upgrade.way_on("live")).stdout.strip(), 9)
+
+
+RANKED = """
+loop: {iterations: 2}
+state: {t: {start: SELECT 7 AS c}}
+steps: {ranked: "SELECT id, nullif(id, 2) * c / 2 AS half FROM (VALUES (1), (2), (3)) v(id), t"}
+sinks: {out: {from: ranked, order_by: [half DESC]}}
+"""
+READER = "inputs: {old: {run: ranked, table: sinks/out}}\nloop: {iterations: 1}\nsteps: {s: SELECT sum(half) AS n FROM old}\nsinks: {out: {from: s}}"  # noqa: E501
+
+
+def test_a_run_that_no_longer_compiles_keeps_its_order_and_is_explained_and_read_by_others(upgrade):
+    present, cluster = upgrade.begin(), upgrade.cluster
+    submit(cluster, upgrade.data, RANKED, "ranked", upgrade.data)
+    cluster.wait_for_phase("ranked", "finished")
+    questions = [("table", "ranked", "sinks/out", "--format", "csv"), ("why", "ranked", "out", 3)]
+    before = [cluster.command(*question).stdout for question in questions]
+    wait_for("the figures", lambda: cluster.command("explain", "ranked", check=False).returncode == 0)
+    upgrade.stop_once(present)
+    assert [cluster.command(*question).stdout for question in questions] == before
+    assert "step `ranked`" in cluster.command("explain", "ranked").stdout
+    submit(cluster, upgrade.data, READER, "reader", upgrade.data)
+    cluster.wait_for_phase("reader", "finished")
+    assert answer(cluster, "table", "reader", "sinks/out")["n"] == 13
+
+
+TYPES = """
+inputs:
+  today: days/{iteration}/
+  odd: odd.csv
+  legacy: {postgres: {connection: claims, table: legacy}, refresh: 2}
+loop: {iterations: 4}
+state:
+  t: {start: SELECT * FROM legacy WHERE k = 1}
+carry:
+  c:
+    key: [k]
+    start: SELECT * FROM legacy JOIN odd USING (k)
+    update: SELECT c.* REPLACE (c.k + n * 10 AS k) FROM c, today WHERE c.k < 10
+    delete: SELECT k FROM c WHERE k >= 10
+steps:
+  s: SELECT n, c.*, t.stay AS first_stay, o.paid AS paid_now, o.day AS day_now
+    FROM today, t, c JOIN odd o ON o.k = c.k % 10
+sinks: {out: {from: s}}
+"""
+
+
+def test_a_fork_gives_the_rows_that_the_release_before_would_have_whatever_their_types(upgrade):
+    present, cluster = upgrade.begin(), upgrade.cluster
+    upgrade.database.query(
+        """CREATE TABLE legacy AS SELECT k::bigint, k::smallint AS small, 'P1'::char(4) AS policy, 1.5::real AS share,
+           1.25::numeric(9, 2) AS fee, interval '26 hours' AS stay, timestamptz '2024-01-01 10:00Z' AS at,
+           ARRAY[k] AS ks, NULL::int AS nothing, md5(k::text)::uuid AS id FROM generate_series(1, 2) k"""
+    )
+    (upgrade.data / "odd.csv").write_text("k;paid;day;flag;code\n1;1,50;2024-03-01;t;007\n2;1234,25;;f;012\n")
+    submit(cluster, upgrade.data, TYPES, "whole", upgrade.data)
+    cluster.wait_for_phase("whole", "finished")
+    (upgrade.data / "days/3/_SUCCESS").unlink()
+    submit(cluster, upgrade.data, TYPES, "half", upgrade.data)
+    cluster.wait_for_version("half", 2)
+    upgrade.stop_once(present)
+    (upgrade.data / "days/3/_SUCCESS").touch()
+    fork = cluster.command(*upgrade.way_on("half")).stdout.strip()
+    cluster.wait_for_phase(fork, "finished")
+    rows = [
+        cluster.command("table", run, "sinks/out", "--from", 3, "--format", "csv").stdout for run in (fork, "whole")
+    ]
+    assert rows[0] == rows[1] and rows[0].count("\n") == 9
+
+
+def test_an_earlier_runs_files_get_more_copies_and_their_loss_is_told(earlier, tmp_path):
+    def heads():
+        return sorted(cluster.folder.glob("worker-*/*/small@*/0-1-3-*"))
+
+    cluster = Cluster(tmp_path / "cluster", 7, threads=1)
+    cluster.binary, present = earlier, cluster.binary
+    try:
+        baton("up", "--dir", cluster.folder, *cluster.options, env=cluster.processes.env, binary=earlier)
+        submit(cluster, tmp_path, SMALL, "small", tmp_path)
+        cluster.wait_for_phase("small", "finished")
+        baton("down", "--dir", cluster.folder, binary=earlier)
+        assert len({file.parent for file in heads()}) <= 3
+        cluster.binary = present
+        cluster.up()
+        wait_for("more copies", lambda: len({file.parent for file in heads()}) > 3)
+        baton("down", "--dir", cluster.folder)
+        kept = {file: file.read_bytes() for file in heads()}
+        for file in kept:
+            file.unlink()
+        cluster.up()
+        refused = cluster.command("table", "small", "sinks/out", "--timeout", 20, check=False)
+        assert (
+            refused.returncode and "cannot be computed again" in refused.stderr and "another release" in refused.stderr
+        )
+        baton("down", "--dir", cluster.folder)
+        for file, contents in kept.items():
+            file.write_bytes(contents)
+        cluster.up()
+        assert cluster.command("table", "small", "sinks/out", "--format", "csv").stdout.count("\n") == 4
+    finally:
+        cluster.processes.kill()

@@ -19,16 +19,17 @@ ENDLESS = COUNTER.replace("4", "endless")
 class History:
     def __init__(self, seed, folder):
         self.random, self.folder, self.runs, self.version = random.Random(seed), folder, set(), 1
+        self.names, self.stopped = "abc", {}
         feed(folder, 1)
 
     def rows(self, fleet):
         assert {json.loads(line)["id"] for line in fleet.command("status", "--json").stdout.splitlines()} == self.runs
         for run in self.runs:
-            fleet.wait_for_version(run, self.version)
+            fleet.wait_for_version(run, self.stopped.get(run, self.version))
         return {run: (counts(fleet, run), answer(fleet, "show", run)["amendments"]) for run in self.runs}
 
     def change(self, fleet):
-        run, choice = self.random.choice("abc"), self.random.random()
+        run, choice = self.random.choice(self.names), self.random.random()
         if run not in self.runs:
             submit(fleet, self.folder, ENDLESS, run, self.folder)
             self.runs.add(run)
@@ -40,6 +41,13 @@ class History:
         else:
             self.version += 1
             feed(self.folder, self.version)
+
+    def go_on_by_forks(self, fleet):
+        self.names, self.stopped = "ABC", dict.fromkeys(self.runs, self.version)
+        for run in self.stopped:
+            self.runs.add(fleet.command("fork", run, "--at", self.version, "--id", run.upper()).stdout.strip())
+        self.version += 1
+        feed(self.folder, self.version)
 
     def back_up(self, fleet, place):
         """Two backups, beside a third that is killed and a worker's death."""
@@ -78,9 +86,7 @@ def fleet_of(binary, folder):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_history_goes_on_through_a_rolling_upgrade_and_the_backups_of_both_releases_are_whole(
-    seed, earlier, tmp_path
-):
+def test_a_history_goes_on_after_one_stop_and_the_backups_of_both_releases_are_whole(seed, earlier, tmp_path):
     (data := tmp_path / "data").mkdir()
     history, place = History(seed, data), tmp_path / "place"
     with fleet_of(earlier, tmp_path / "fleet") as fleet:
@@ -88,14 +94,16 @@ def test_a_history_goes_on_through_a_rolling_upgrade_and_the_backups_of_both_rel
             history.change(fleet)
         before = history.rows(fleet)
         fleet.command("backup", "--to", place)
-        for node in fleet.members + history.random.sample(fleet.workers, 3):
-            node.kill()
-            node.binary = BATON
-            node.start()
-            fleet.wait_until_ready()
-            for _ in range(2):
-                history.change(fleet)
-        fleet.binary, want = BATON, history.rows(fleet)
+        kill(fleet.nodes)
+        for program in fleet, *fleet.nodes:
+            program.binary = BATON
+        start(fleet.nodes)
+        fleet.wait_until_ready()
+        assert history.rows(fleet) == before
+        history.go_on_by_forks(fleet)
+        for _ in range(8):
+            history.change(fleet)
+        want = history.rows(fleet)
         history.back_up(fleet, place)
     with fleet_of(BATON, tmp_path / "newest") as fleet:
         fleet.command("restore", "--from", place)

@@ -75,6 +75,10 @@ pub(crate) async fn coordinate(
             }
             return Ok(());
         }
+        if record.is_of_other_edition() && record.missing.is_none() {
+            record.pause_until(Condition::Halted, record.way_to_this_edition());
+            return step_down(service, &entry, record, None).await;
+        }
         if record.suspicion.probation.is_some() && awaited_epoch.replace(epoch) != Some(epoch) {
             probation::await_last_epoch(&service.fleet, &record, &crashes).await;
             continue;
@@ -213,10 +217,6 @@ pub(crate) async fn coordinate(
             return Ok(());
         };
         tracing::warn!(run = id, epoch, reporter = worker_group[reporter].name, ?cause, "the epoch ends early");
-        if matches!(cause, RetryableFailure::Halted(_)) && record.is_of_other_edition() && record.missing.is_none() {
-            let _ = lease.write(|record| record.pause_until(Condition::Halted, record.way_to_this_edition())).await;
-            return Ok(());
-        }
         let mut full_disks = Vec::new();
         let cause = match probation::excuse(&lease, cause).await {
             // Other workers have been tried, so many disks are full, or it is the run that fills them.

@@ -48,8 +48,8 @@ async fn plan_of(worker: &Worker, record: &RunRecord, reading: &Reading) -> Resu
                 .submission_at(record, record.reached_version() + 1)
                 .await
                 .map_err(Refusal::Unavailable)?;
+            let definition = parts.plans.to_describe(worker.turn(), &submission.definition).await?;
             let (_one_at_a_time, turn, account) = (worker.planning.lock().await, worker.turn(), worker.account());
-            let definition = submission.definition.to_describe();
             match parts.plans.plan(turn, &account, &definition, reading.sizing, &reading.revision).await {
                 Ok((_, plan)) => Some(plan),
                 Err(NoPlan::OtherRelease | NoPlan::Invalid(_)) => None,

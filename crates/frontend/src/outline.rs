@@ -26,12 +26,19 @@ impl Worker {
             return Err(Refusal::Unavailable(format!("run {id} has just been replaced")));
         }
         let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
-        let graph = match self.compile(&submission.definition.to_describe()).await? {
-            Ok(graph) => graph,
-            Err(error @ NoPlan::NoRoom(_)) => return Err(Refusal::Unavailable(error.to_string())),
-            Err(_) => return Ok(vec![Vec::new(); submission.tables.state.len()]),
+        let Some(graph) = self.graph_to_describe(&submission.definition).await? else {
+            return Ok(vec![Vec::new(); submission.tables.state.len()]);
         };
         self.compute(move || graph.state_links(graph.sinks[sink].from)).await
+    }
+
+    /// See [`baton_submission::Plans::to_describe`].
+    pub(crate) async fn graph_to_describe(&self, definition: &Definition) -> Result<Option<Arc<Graph>>, Refusal> {
+        let definition = self.while_it_fits(self.parts.plans.to_describe(self.turn(), definition)).await??;
+        match self.compile(&definition).await? {
+            Err(error @ NoPlan::NoRoom(_)) => Err(Refusal::Unavailable(error.to_string())),
+            graph => Ok(graph.ok()),
+        }
     }
 
     pub(crate) async fn compile(&self, definition: &Definition) -> Result<Result<Arc<Graph>, NoPlan>, Refusal> {

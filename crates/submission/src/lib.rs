@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
 //! | `derive`, `topics`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
+//! | `described` | a run of an earlier release, mended so that it can be explained |
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
@@ -22,6 +23,7 @@ mod cache;
 mod copies;
 pub mod demand;
 mod derive;
+mod described;
 mod dry_run;
 mod filters;
 mod given_state;

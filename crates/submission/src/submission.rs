@@ -255,11 +255,6 @@ impl Definition {
         self.edition == EDITION
     }
 
-    /// The same as this release would read it. That serves to describe a run, and never to compute its rows.
-    pub fn to_describe(&self) -> Self {
-        Self { edition: EDITION, ..self.clone() }
-    }
-
     /// Its YAML, with no query read yet. Only for a workflow that was accepted.
     pub fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
         let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);

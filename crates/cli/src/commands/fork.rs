@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use baton_protocol::{Version, experiments::Fork};
+use baton_client::Error;
+use baton_protocol::{Version, experiments::Fork, view::Refusal};
 
-use super::{control::OrderArgs, submit};
+use super::{control::OrderArgs, fix, submit};
 use crate::{
     args::{self, Source, parse_id, parse_setting},
     config,
@@ -23,6 +24,9 @@ pub struct Args {
     /// Go on with this workflow. It keeps the inputs, `in_flight`, and the state and carried tables, and may add more
     #[arg(long)]
     file: Option<PathBuf>,
+    /// Mend that file as `check --fix` does, by the inputs that the parent has fixed
+    #[arg(long, requires = "file")]
+    fix: bool,
     /// Give a parameter another value than it has in the parent; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
     set: Vec<(String, String)>,
@@ -44,26 +48,30 @@ pub async fn fork(args: Args, format: Format) -> Result<()> {
     let OrderArgs { run, uid } = &args.parent;
     let file =
         args.file.as_ref().map_or_else(|| format!("the workflow of {}", run.id), |file| file.display().to_string());
-    let assembled = args.file.as_ref().map(|file| crate::workflow_file::read(file, format)).transpose()?;
-    let workflow = assembled.as_ref().map(|assembled| assembled.text.clone());
     let mut state = BTreeMap::new();
     for given in &args.state {
         ensure!(state.insert(given.table.clone(), given.read()?).is_none(), "--state gives `{}` twice", given.table);
     }
-    let source =
-        Source { file, workflow: assembled.unwrap_or_default(), data: String::new(), params: args::params(&args.set)? };
-    let fork = Fork {
+    let mut fork = Fork {
         id: args.name.unwrap_or_else(|| args::new_id("fork")),
         version: args.at,
-        workflow,
-        params: source.params.clone(),
+        workflow: None,
+        params: args::params(&args.set)?,
         state,
         refresh: args.refresh,
         deliver: args.deliver,
         owner: config::get().owner(),
     };
-    let status = run.cluster.client()?.fork(&run.id, uid.as_deref(), &fork).await;
-    let status = status.map_err(|error| submit::explain(error, &source, &fork.id, format))?;
+    let status = loop {
+        let assembled = args.file.as_ref().map(|file| crate::workflow_file::read(file, format)).transpose()?;
+        fork.workflow = assembled.as_ref().map(|assembled| assembled.text.clone());
+        let (file, workflow, params) = (file.clone(), assembled.unwrap_or_default(), fork.params.clone());
+        let source = Source { file, workflow, data: String::new(), params };
+        match run.cluster.client()?.fork(&run.id, uid.as_deref(), &fork).await {
+            Err(Error::Refused(Refusal::Diagnostics(all))) if args.fix && fix::mend(&source, &all, format)? => {}
+            status => break status.map_err(|error| submit::explain(error, &source, &fork.id, format))?,
+        }
+    };
     format.answer(&status, &status.id);
     Ok(())
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::{
     Descent, Kinship, LoadedRun, Shape, check_state_size, checkpoints::Wanted, handover::Checkpoint,
-    inherit::Offspring, not_saved, scratch::Scratch,
+    inherit::Offspring, not_saved, scratch::Scratch, shape::check_carried_names,
 };
 use crate::{Worker, lost_columns::check_queries, unavailable};
 
@@ -119,7 +119,13 @@ impl Worker {
         let fit = |old: &Shape, child: &Offspring| old.check_fit(&child.graph, fork.version).map_err(Refusal::Invalid);
         if parent.record.is_of_other_edition() {
             let child = conceive(request, &fork.refresh, parent.submission.definition.kept_types.clone()).await?;
-            return fit(&parent.shape, &child).map(|()| child);
+            fit(&parent.shape, &child)?;
+            if !parent.shape.carried.is_empty()
+                && let Some(described) = self.graph_to_describe(&parent.submission.definition).await?
+            {
+                check_carried_names(&described, &child.graph).map_err(Refusal::Invalid)?;
+            }
+            return Ok(child);
         }
         let graph = self.graph_of(&parent.submission).await?;
         let child = conceive(request.clone(), &fork.refresh, KeptTypes::None).await?;

@@ -50,9 +50,14 @@ impl Checkpoint {
         }
         self.carried_to =
             old.carried.iter().map(|table| new.carried.iter().position(|it| it.name == table.name)).collect();
+        // A parent that has saved nothing may have new tables of its own.
+        let NewTables { state, carried } = &self.head.new_tables;
+        let has_rows = |table: usize| {
+            self.carried_to.iter().position(|to| *to == Some(table)).is_some_and(|from| !carried.contains(&from))
+        };
         self.head.new_tables = NewTables {
-            state: (0..from.len()).filter(|&table| from[table].is_none()).collect(),
-            carried: (0..new.carried.len()).filter(|&table| !self.carried_to.contains(&Some(table))).collect(),
+            state: (0..from.len()).filter(|&table| from[table].is_none_or(|from| state.contains(&from))).collect(),
+            carried: (0..new.carried.len()).filter(|&table| !has_rows(table)).collect(),
         };
         self
     }

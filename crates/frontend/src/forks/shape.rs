@@ -105,6 +105,18 @@ impl Shape {
     }
 }
 
+/// Carried rows go by position, and an earlier release has not stored their columns' names. Its workflow still has them.
+pub(super) fn check_carried_names(parent: &Graph, fork: &Graph) -> Result<(), String> {
+    let names = |schema: &SchemaRef| Vec::from_iter(schema.fields().iter().map(|field| field.name().clone()));
+    for table in &parent.carried {
+        if !fork.carried.iter().any(|it| it.name == table.name && names(&it.schema) == names(&table.schema)) {
+            let (name, columns) = (&table.name, names(&table.schema).join(", "));
+            return Err(format!("a fork keeps its parent's carried table `{name}`, with these columns: {columns}"));
+        }
+    }
+    Ok(())
+}
+
 fn columns(schema: &SchemaRef) -> Vec<(&String, &DataType)> {
     schema.fields().iter().map(|field| (field.name(), field.data_type())).collect()
 }

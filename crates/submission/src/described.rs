@@ -1,0 +1,43 @@
+//! A run of an earlier release as this one would read it. That serves to describe the run, and never to compute its rows.
+
+use std::collections::BTreeSet;
+
+use baton_host::Turn;
+use baton_protocol::{
+    edition::EDITION,
+    view::{Diagnostic, Edit, Refusal},
+};
+use baton_sql::Assembled;
+
+use crate::{Definition, Plans};
+
+impl Plans {
+    /// The `definition` in this edition, with the mends of `check --fix`. If it does not compile then, it stays as it is.
+    pub async fn to_describe(&self, turn: Turn, definition: &Definition) -> Result<Definition, Refusal> {
+        let mut today = Definition { edition: EDITION, ..definition.clone() };
+        while definition.edition != EDITION {
+            match self.check(turn, &today, || ()).await {
+                Ok(_) => break,
+                Err(Refusal::Diagnostics(all)) => match mended(&today.workflow, &all) {
+                    Some(workflow) => today.workflow = workflow,
+                    None => return Ok(definition.clone()),
+                },
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        Ok(today)
+    }
+}
+
+/// `None` if no mend fits the text.
+fn mended(workflow: &str, diagnostics: &[Diagnostic]) -> Option<String> {
+    let whole = Assembled::from(workflow.trim_start_matches('\u{feff}').to_owned());
+    let mut edits = BTreeSet::new();
+    for Edit { line, column, old, new } in diagnostics.iter().flat_map(|it| &it.mend).flat_map(|mend| &mend.edits) {
+        let (_, text, offset) = whole.find(*line, *column);
+        edits.extend(text[offset..].starts_with(old).then_some((offset, old.len(), new)));
+    }
+    let mut text = whole.text.clone();
+    edits.iter().rev().for_each(|&(offset, bytes, new)| text.replace_range(offset..offset + bytes, new));
+    (!edits.is_empty()).then_some(text)
+}
