@@ -26,7 +26,8 @@ A fork compiled its parent's workflow, to number the state and the carried table
 | **A `Shape`: names, keys and `in_flight` from the YAML, and types from what was stored** | Chosen. It serves every fork, and only amendments and previews still ask for a graph. |
 
 The state's columns are in the submission. A carried table's are stored nowhere but in its rows, so the fork compares the types of each batch that it copies. Their names are
-not stored at all: a file that swaps two columns of one type in a carried `start` is not noticed, just as in an `update`, whose columns also go by position.
+not stored at all, and a file that swapped two columns of one type would have swapped their values in silence. Names do not depend on meanings, so they are compared with those of the
+parent's workflow, mended in memory. Only if that still does not compile are they not compared.
 
 Saved rules are data, and may have a `/` of integers. Each is bound as `--state` would bind it, so the fork is refused at once and does not fail in its first iteration.
 
@@ -35,4 +36,6 @@ Saved rules are data, and may have a `/` of integers. Each is bound as `--state`
 - A replay used to be allowed in any release, as it was kept only with the same digest. It would now seldom compile, so it is refused, and repair gives an earlier run's files as many copies as an amendment has.
   For that the record has the edition: repair does not load submissions.
 - A fork that the upgrade stops before its first version can be forked at its own start, as its parent may be deleted.
-- `explain` and `why` only describe a run, so they read its workflow with today's rules. If that no longer compiles, `explain` has no figures and `why` shows whole state tables.
+- `explain` and `why` only describe a run, so they read its workflow with today's rules and the mends of `--fix`. If that does not compile, `explain` is refused and `why` shows whole state tables.
+- `check --fix` reads a stream's first batch, which an endless run has often lost. The parent's pins still have its columns, so `fork` has `--fix` too.
+- A run that a user has paused gets no coordinator, so nothing would write its reason. The status derives it from the record's edition.

@@ -153,6 +153,7 @@ def test_a_finished_run_is_read_whole_and_never_computed_again(upgrade):
     submit(cluster, upgrade.data, SMALL, "small", upgrade.data)
     cluster.wait_for_phase("small", "finished")
     rows = cluster.command("table", "small", "sinks/out", "--format", "csv").stdout
+    cluster.command("preview", "small", "s")
     upgrade.stop_once(present)
     assert cluster.command("table", "small", "sinks/out", "--format", "csv").stdout == rows
     assert json.loads(cluster.command("show", "small", "--json").stdout)["workflow"] == SMALL

@@ -841,11 +841,11 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
 | [N: A fork of a42355aa's fork mixed two meanings of its rules](R2-N-upgrade-a-fork-of-an-older-fork.md) | fixed |
 | [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | fixed for this release, and open for an older worker that keeps being restarted |
-| [A preview that is repeated after an upgrade can be refused](R2-N-upgrade-a-repeated-preview-is-refused.md) | open |
+| [A preview that is repeated after an upgrade can be refused](R2-N-upgrade-a-repeated-preview-is-refused.md) | fixed |
 | [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed |
 | [N: The drain of the last older worker failed](R2-N-upgrade-the-last-drain-failed.md) | fixed |
 | [N: a42355aa computed runs of this release with its own SQL](R2-N-upgrade-the-older-release-computed-newer-runs.md) | fixed for runs of edition 3 |
-| [The upgrade pauses some runs whose meaning has not changed](R2-N-upgrade-unchanged-runs-are-paused.md) | open |
+| [The upgrade pauses some runs whose meaning has not changed](R2-N-upgrade-unchanged-runs-are-paused.md) | no fix is possible |
 | [An upgraded stream read fastparquet's missing time otherwise](R2-N-upgrades-a-missing-time-changed.md) | fixed |
 | [Disks from before an upgrade founded a second cluster](R2-N-upgrades-old-disks-founded-a-second-cluster.md) | fixed |
 | [`why --not` said that a sink had a row that it never released](R2-N-why-a-sink-had-a-row-that-it-never-released.md) | fixed |
