@@ -490,13 +490,19 @@ impl RunRecord {
         // No coordinator reports on a run that is stopped, so one without a reason of its own gets that of its readers.
         let reason = self.reason.as_deref().map(String::from);
         let reason = reason.or_else(|| self.replay_obstacle().filter(|_| self.phase.has_ended()));
+        // Whatever else it has waited for, that would not let it go on.
+        let (phase, reason) = match self.is_of_other_edition() && !self.phase.has_ended() && self.quarantine().is_none()
+        {
+            true => (Phase::Paused, Some(self.way_to_this_edition())),
+            false => (self.phase, reason),
+        };
         let finish = self.finish.filter(|_| self.phase == Phase::Finished);
         RunStatus {
             id: self.run.id.clone(),
             uid: self.facts.submission.to_string(),
             name: self.facts.name.to_string(),
             owner: self.facts.owner.to_string(),
-            phase: self.phase,
+            phase,
             saved_version: self.saved_version(),
             oldest_version: self.base_version() + 1,
             reason,
@@ -510,7 +516,7 @@ impl RunRecord {
             ended_at_ms: self.ended_at_ms,
             ended_by: finish.map(Finish::ended_by),
             converged: finish.and_then(Finish::converged),
-            expected_end_ms: self.expected_end_ms.filter(|_| self.phase == Phase::Running),
+            expected_end_ms: self.expected_end_ms.filter(|_| phase == Phase::Running),
             lag_ms: None,
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
