@@ -201,20 +201,22 @@ def test_a_backup_of_the_release_before_is_restored_and_forked(upgrade, tmp_path
     upgrade.cluster = Cluster(tmp_path / "restored", 3, BATON_POSTGRES_CLAIMS=upgrade.database.url)
     assert upgrade.cluster.binary == present
     upgrade.cluster.up()
-    upgrade.cluster.command("restore", "--from", tmp_path / "backups", "--deliver")
+    upgrade.cluster.command("restore", "--from", tmp_path / "backups")
+    upgrade.cluster.command("restore", "--resume-deliveries")
     upgrade.assert_delivers(upgrade.cluster.command(*upgrade.way_on("live")).stdout.strip(), 9)
 
 
 RANKED = """
 loop: {iterations: 2}
 state: {t: {start: SELECT 7 AS c}}
-steps: {ranked: "SELECT id, nullif(id, 2) * c / 2 AS half FROM (VALUES (1), (2), (3)) v(id), t"}
-sinks: {out: {from: ranked, order_by: [half DESC]}}
+steps:
+  ranked: SELECT id, nullif(id, 2) * c / 2 AS half FROM (VALUES (1), (2), (3)) v(id), t ORDER BY 2 DESC LIMIT 2
+sinks: {out: {from: ranked, order_by: [half]}}
 """
 READER = "inputs: {old: {run: ranked, table: sinks/out}}\nloop: {iterations: 1}\nsteps: {s: SELECT sum(half) AS n FROM old}\nsinks: {out: {from: s}}"  # noqa: E501
 
 
-def test_a_run_that_no_longer_compiles_keeps_its_order_and_is_explained_and_read_by_others(upgrade):
+def test_a_run_that_no_longer_compiles_keeps_its_rows_and_is_explained_and_read_by_others(upgrade):
     present, cluster = upgrade.begin(), upgrade.cluster
     submit(cluster, upgrade.data, RANKED, "ranked", upgrade.data)
     cluster.wait_for_phase("ranked", "finished")
@@ -226,7 +228,7 @@ def test_a_run_that_no_longer_compiles_keeps_its_order_and_is_explained_and_read
     assert "step `ranked`" in cluster.command("explain", "ranked").stdout
     submit(cluster, upgrade.data, READER, "reader", upgrade.data)
     cluster.wait_for_phase("reader", "finished")
-    assert answer(cluster, "table", "reader", "sinks/out")["n"] == 13
+    assert answer(cluster, "table", "reader", "sinks/out")["n"] == 10
 
 
 TYPES = """
@@ -236,14 +238,15 @@ inputs:
   legacy: {postgres: {connection: claims, table: legacy}, refresh: 2}
 loop: {iterations: 4}
 state:
-  t: {start: SELECT * FROM legacy WHERE k = 1}
+  t: {start: SELECT * FROM stays WHERE k = 1}
 carry:
   c:
     key: [k]
-    start: SELECT * FROM legacy JOIN odd USING (k)
+    start: SELECT * FROM stays JOIN odd USING (k)
     update: SELECT c.* REPLACE (c.k + n * 10 AS k) FROM c, today WHERE c.k < 10
     delete: SELECT k FROM c WHERE k >= 10
 steps:
+  stays: SELECT *, (at - TIMESTAMPTZ '2023-12-30 14:00:00Z') * 2 AS stay FROM legacy
   s: SELECT n, c.*, t.stay AS first_stay, o.paid AS paid_now, o.day AS day_now
     FROM today, t, c JOIN odd o ON o.k = c.k % 10
 sinks: {out: {from: s}}
@@ -254,7 +257,7 @@ def test_a_fork_gives_the_rows_that_the_release_before_would_have_whatever_their
     present, cluster = upgrade.begin(), upgrade.cluster
     upgrade.database.query(
         """CREATE TABLE legacy AS SELECT k::bigint, k::smallint AS small, 'P1'::char(4) AS policy, 1.5::real AS share,
-           1.25::numeric(9, 2) AS fee, interval '26 hours' AS stay, timestamptz '2024-01-01 10:00Z' AS at,
+           1.25::numeric(9, 2) AS fee, timestamptz '2024-01-01 10:00Z' AS at,
            ARRAY[k] AS ks, NULL::int AS nothing, md5(k::text)::uuid AS id FROM generate_series(1, 2) k"""
     )
     (upgrade.data / "odd.csv").write_text("k;paid;day;flag;code\n1;1,50;2024-03-01;t;007\n2;1234,25;;f;012\n")

@@ -14,10 +14,13 @@ use crate::{Definition, Plans};
 impl Plans {
     /// The `definition` in this edition, with the mends of `check --fix`. If it does not compile then, it stays as it is.
     pub async fn to_describe(&self, turn: Turn, definition: &Definition) -> Result<Definition, Refusal> {
+        if definition.edition == EDITION {
+            return Ok(definition.clone());
+        }
         let mut today = Definition { edition: EDITION, ..definition.clone() };
-        while definition.edition != EDITION {
+        loop {
             match self.check(turn, &today, || ()).await {
-                Ok(_) => break,
+                Ok(_) => return Ok(today),
                 Err(Refusal::Diagnostics(all)) => match mended(&today.workflow, &all) {
                     Some(workflow) => today.workflow = workflow,
                     None => return Ok(definition.clone()),
@@ -25,7 +28,6 @@ impl Plans {
                 Err(refusal) => return Err(refusal),
             }
         }
-        Ok(today)
     }
 }
 
