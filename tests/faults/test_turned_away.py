@@ -46,7 +46,8 @@ def finish_a_run(fleet):
 
 def versions(fleet):
     """Of the members, by name. One that is down has none."""
-    return {it["name"]: it.get("version") for it in json.loads(fleet.command("status", "--workers", "--json").stdout)}
+    listed = map(json.loads, fleet.command("status", "--workers", "--json").stdout.splitlines())
+    return {it["name"]: it.get("version") for it in listed}
 
 
 def assert_exits(worker, words):

@@ -11,15 +11,13 @@ from harness import ROOT, baton, wait_for
 
 from .fleet import Fleet
 
-NEXT_RELEASE = {"BATON_POSE_AS_NEXT_RELEASE": "true"}
-OTHER_PLANS = {"BATON_DISABLED_RULES": "all"}
 RAISED = "the feature level is raised"
 
 
-def upgrade(fleet, workers, **variables):
+def upgrade(fleet, workers, pose="same-plans"):
     for worker in workers:
         worker.stop()
-        worker.variables = NEXT_RELEASE | variables
+        worker.variables = {"BATON_POSE_AS_NEXT_RELEASE": pose}
         worker.start()
         fleet.wait_until_ready([worker])
 
@@ -28,28 +26,28 @@ def test_everything_shows_the_number_of_the_release(tmp_path):
     version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
     assert baton("--version").stdout.split() == ["baton", version] and package.__version__ == version
     with Fleet(tmp_path, 2, members=1) as fleet:
-        assert [it["version"] for it in json.loads(fleet.command("status", "--workers", "--json").stdout)] == [
-            version
-        ] * 2
+        listed = map(json.loads, fleet.command("status", "--workers", "--json").stdout.splitlines())
+        assert [it["version"] for it in listed] == [version] * 2
         assert fleet.command("status", "--workers").stdout.count(version) == 2
         assert f'version="{version}"' in fleet.scrape(fleet.workers[0])
 
 
-@pytest.mark.parametrize("variables", [{}, OTHER_PLANS], ids=["same plans", "other plans"])
-def test_a_rolling_upgrade_under_load_changes_no_row(variables, load, fleet):
+@pytest.mark.parametrize("pose", ["same-plans", "other-plans"])
+def test_a_rolling_upgrade_under_load_changes_no_row(pose, load, fleet):
     with load(fleet) as trial:
         for workers in fleet.workers[:2], fleet.workers[2:]:
             assert not fleet.logged(RAISED)
             with trial.fault("upgrade"):
-                upgrade(fleet, workers, **variables)
+                upgrade(fleet, workers, pose)
                 trial.outlast()
         wait_for("the new level", lambda: fleet.logged(RAISED))
+        assert bool(fleet.logged("cause=OtherPlan")) == (pose == "other-plans")
 
 
 @pytest.mark.parametrize("upgraded", [1, 3])
 def test_a_run_keeps_two_machines_though_its_coordinator_is_alone_with_its_plan(upgraded, claims, endless, tmp_path):
     with Fleet(tmp_path, 4, members=1) as fleet:
-        upgrade(fleet, fleet.workers[:upgraded], **OTHER_PLANS)
+        upgrade(fleet, fleet.workers[:upgraded], "other-plans")
         alone, *others = fleet.workers if upgraded == 1 else reversed(fleet.workers)
         words = [endless, "--data", claims, "--workers", 4, "--cluster", alone.address]
         run = baton("submit", *words).stdout.strip()
@@ -59,10 +57,10 @@ def test_a_run_keeps_two_machines_though_its_coordinator_is_alone_with_its_plan(
 
 def test_a_run_is_on_two_machines_at_each_step_of_an_upgrade_that_changes_its_plan(claims, endless, tmp_path):
     with Fleet(tmp_path, 3, members=1) as fleet:
-        run = fleet.submit(endless, claims, "--workers", 3)
+        run = fleet.submit(endless, claims)
         for worker in fleet.workers:
             fleet.wait_for_version(run, fleet.status(run)["saved_version"] + 1)
-            upgrade(fleet, [worker], **OTHER_PLANS)
+            upgrade(fleet, [worker], "other-plans")
             since = fleet.status(run)["saved_version"]
             fleet.wait_for_status(
                 run,

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
 use baton_delivery::{Connection, Trust};
-use baton_node::{CacheBudgets, Tuning};
+use baton_node::{CacheBudgets, Pose, Tuning};
 use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
 use baton_protocol::{admission::Policy, delivery};
@@ -170,10 +170,10 @@ pub struct Config {
     simd: Level,
     // Off by default, and it gains nothing. It spares the tests of a rolling upgrade a second build. Never turn it on in a
     // real cluster, whose level it would raise. See journal/named-messages.md.
-    /// Whether a worker has a feature level more, and sends fields that this release does not know
-    #[arg(long, env = "BATON_POSE_AS_NEXT_RELEASE", default_value = "false", help_heading = EXPERIMENTS)]
-    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
-    pose_as_next_release: bool,
+    /// Gives a worker a feature level more, fields that this release does not know, and perhaps other digests of plans
+    #[arg(long, env = "BATON_POSE_AS_NEXT_RELEASE", default_value = "no", help_heading = EXPERIMENTS)]
+    #[arg(value_parser = one_of(&[("no", Pose::No), ("same-plans", Pose::SamePlans), ("other-plans", Pose::OtherPlans)]))]
+    pose_as_next_release: Pose,
 }
 
 /// Reads the environment, once, and applies the settings that hold for the whole process.
@@ -181,7 +181,7 @@ pub fn load() -> Result<()> {
     let config = Config::from_env()?;
     config.kernels.use_everywhere();
     config.simd.use_at_most();
-    config.pose_as_next_release.then(baton_node::pose_as_next_release);
+    config.pose_as_next_release.adopt();
     baton_connectors::use_iceberg_catalogs(environment());
     baton_connectors::use_kafka_clusters(environment());
     CONFIG.get_or_init(|| config);

@@ -4,7 +4,7 @@
 //! the cluster has reached it. The cluster reaches a release's [`FEATURE_LEVEL`] once every member runs that release.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -29,11 +29,30 @@ const OLDEST_LEVEL: u16 = FIRST_LEVEL;
 pub(crate) const FIRST_LEVEL: u16 = 15;
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
-static POSES_AS_NEXT_RELEASE: AtomicBool = AtomicBool::new(false);
+static POSE: OnceLock<Pose> = OnceLock::new();
 
-/// For tests of a rolling upgrade: this process has a level more, and its messages have fields that no one reads.
-pub fn pose_as_next_release() {
-    POSES_AS_NEXT_RELEASE.store(true, Relaxed);
+/// For tests of a rolling upgrade: whether a process poses as the next release. It then has a level more, and its messages have
+/// fields that no one reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pose {
+    /// It does not.
+    No,
+    /// It plans runs as this release does.
+    SamePlans,
+    /// It gives each plan another digest, as if it planned differently.
+    OtherPlans,
+}
+
+impl Pose {
+    /// This process takes it, for good.
+    pub fn adopt(self) {
+        POSE.get_or_init(|| self);
+    }
+
+    /// That of this process.
+    pub fn current() -> Self {
+        POSE.get().copied().unwrap_or(Self::No)
+    }
 }
 
 /// The type of such a field. Mark it `#[serde(skip_deserializing, skip_serializing_if = "LaterField::is_absent")]`.
@@ -43,13 +62,13 @@ pub struct LaterField;
 impl LaterField {
     /// Whether it is left out.
     pub fn is_absent(&self) -> bool {
-        !POSES_AS_NEXT_RELEASE.load(Relaxed)
+        Pose::current() == Pose::No
     }
 }
 
 /// The highest level that this process works at.
 pub(crate) fn own_level() -> u16 {
-    FEATURE_LEVEL + u16::from(POSES_AS_NEXT_RELEASE.load(Relaxed))
+    FEATURE_LEVEL + u16::from(Pose::current() != Pose::No)
 }
 
 /// Why this release cannot work in a cluster.

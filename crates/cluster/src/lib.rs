@@ -68,7 +68,7 @@ pub use crate::{
     answer::Health,
     cluster::Cluster,
     crash_log::report_crash,
-    feature_level::{FEATURE_LEVEL, LaterField, Unfit, pose_as_next_release},
+    feature_level::{FEATURE_LEVEL, LaterField, Pose, Unfit},
     fleet::{Fleet, machines},
     lists::Cursor,
     membership::Membership,

@@ -23,7 +23,7 @@ use baton_submission::{Plans, Submissions};
 
 use crate::dispatch::{Dispatcher, Services};
 
-pub use baton_cluster::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES, Unfit, pose_as_next_release, report_crash};
+pub use baton_cluster::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES, Pose, Unfit, report_crash};
 pub use baton_optimizer::Replanning;
 pub use baton_runtime::CacheBudgets;
 

@@ -65,7 +65,7 @@ use std::{
     time::Duration,
 };
 
-use baton_cluster::Fleet;
+use baton_cluster::{Fleet, Pose};
 use baton_host::{Host, Shared, Turn, crash::attribute_future};
 use baton_inputs::{DataRoot, SavedCopy};
 use baton_net::Link;
@@ -293,7 +293,8 @@ impl Executor {
 
     /// By this, workers check that they have all made the same plan, and mean the same by it.
     pub fn plan_digest(&self) -> Digest {
-        Digest::of(format!("{} in edition {}", self.plan, baton_submission::EDITION).as_bytes())
+        let pose = if Pose::current() == Pose::OtherPlans { ", posing" } else { "" };
+        Digest::of(format!("{} in edition {}{pose}", self.plan, baton_submission::EDITION).as_bytes())
     }
 
     /// Where the run's inputs are.
