@@ -11,9 +11,9 @@ from harness import baton
 FUNCTIONS = """
 params: {scale: 10}
 functions:
-  z: {args: [x, mean, spread], sql: (x - mean) / spread}
+  z: {args: [x, mean, spread], sql: (x - mean) // spread}
   scaled: {args: [X], sql: "z(x, 1, 2) * $scale + $iteration"}
-  weighted: {args: [x, w], sql: sum(x * w) / sum(w)}
+  weighted: {args: [x, w], sql: sum(x * w) // sum(w)}
   zip: {args: [home], sql: home.zip}
   one: {sql: 1}
   odd: {args: [n], sql: n % 2 = 1}
