@@ -75,7 +75,7 @@ class Upgrade:
         assert status["reason_code"] == "other_release"
         show, check, fork = (shlex.split(it)[1:] for it in re.findall("`(.*?)`", status["reason"]))
         (file := self.data / "w.yaml").write_text(self.cluster.command(*show[:-1]).stdout)
-        baton(*({"w.yaml": file, "ROOT": self.data}.get(word, word) for word in check))
+        baton(*({"w.yaml": file, "ROOT": self.data}.get(word, word) for word in check), env=self.cluster.processes.env)
         return [file if word == "w.yaml" else word for word in fork]
 
     def assert_delivers(self, run, last):
@@ -202,7 +202,7 @@ def test_a_backup_of_the_release_before_is_restored_and_forked(upgrade, tmp_path
     assert upgrade.cluster.binary == present
     upgrade.cluster.up()
     upgrade.cluster.command("restore", "--from", tmp_path / "backups")
-    upgrade.cluster.command("restore", "--resume-deliveries")
+    upgrade.cluster.command("allow-delivery")
     upgrade.assert_delivers(upgrade.cluster.command(*upgrade.way_on("live")).stdout.strip(), 9)
 
 
