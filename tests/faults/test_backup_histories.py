@@ -5,6 +5,7 @@ import random
 import shutil
 
 import pytest
+from blake3 import blake3
 
 from harness import BATON
 from test_backup import answer, submit
@@ -116,8 +117,21 @@ def test_a_history_goes_on_after_one_stop_and_the_backups_of_both_releases_are_w
             assert (rows[: len(before[run][0])], amendments) == before[run]
 
 
+def turn_into_format_1(place):
+    """With only the fields that `formats/backups/1.tar.xz` has. Such a backup does not say why it lacks a run."""
+    for root in place.glob("backups/*.json"):
+        name = json.loads(root.read_text())["contents"]
+        contents = json.loads((place / "blobs" / name[:2] / name).read_text())
+        facts = {key: contents["facts"][key] for key in ("cluster", "revoked")}
+        blob = json.dumps({"facts": facts, "runs": contents["runs"]}).encode()
+        name = blake3(blob).hexdigest(16)
+        (folder := place / "blobs" / name[:2]).mkdir(exist_ok=True)
+        (folder / name).write_bytes(blob)
+        root.write_text(json.dumps({"format": 1, "contents": name}))
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_one(is_deleted, earlier, tmp_path):
+def test_a_run_that_a_backup_of_format_1_left_out_comes_from_an_older_one(is_deleted, earlier, tmp_path):
     feed(data := tmp_path / "data", 1)
     with fleet_of(earlier, tmp_path / "old") as old:
         for run in "lost", "sound":
@@ -132,6 +146,7 @@ def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_
         if is_deleted:
             old.command("delete", "lost")
         assert (old.command("backup", "--to", place, check=False).returncode == 0) == is_deleted
+    turn_into_format_1(place)
     with fleet_of(BATON, tmp_path / "new") as new:
         assert answer(new, "restore", "--from", place)["runs"] == 1
         older = "restore", "--from", place, "--backup", 1
@@ -142,7 +157,7 @@ def test_a_run_that_the_release_before_left_out_of_a_backup_comes_from_an_older_
 
 
 @pytest.mark.parametrize("then", ["deleted", "kept", "reused"])
-def test_the_newer_of_its_backups_names_a_run_that_was_deleted_after_the_older(then, earlier, tmp_path):
+def test_the_newer_backup_of_format_1_names_a_run_that_was_deleted_after_the_older(then, earlier, tmp_path):
     def finish(fleet, run):
         submit(fleet, data, COUNTER.replace("4", "1"), run, data)
         fleet.wait_for_phase(run, "finished")
@@ -156,6 +171,7 @@ def test_the_newer_of_its_backups_names_a_run_that_was_deleted_after_the_older(t
         old.command("backup", "--to", place)
         finish(old, "last")
         old.command("backup", "--to", place)
+    turn_into_format_1(place)
     with fleet_of(BATON, tmp_path / "new") as new:
         restore = "restore", "--from", place
         new.command(*restore, "--backup", 1)
