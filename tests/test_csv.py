@@ -326,6 +326,7 @@ def test_partition_folders_may_have_dates_that_one_order_fits(cluster, tmp_path)
         ("1,100\n2,200\n3,300\n", [(1, 100), (2, 200), (3, 300)]),
         ("2024-01-05;;-2,5\n2024-01-06;a;1\n", [(date(2024, 1, 5), None, -2.5), (date(2024, 1, 6), "a", 1)]),
         ("7\n", [(7,)]),
+        ("0.5,inf\n", [(0.5, float("inf"))]),
     ],
 )
 def test_a_first_line_of_numbers_and_dates_is_no_header(text, want, cluster, tmp_path):
@@ -373,3 +374,28 @@ def test_lines_above_and_below_the_table_are_skipped_as_the_message_says(text, c
 )
 def test_a_refusal_names_its_cause(content, options, words, tmp_path):
     assert words in refusal(*write(tmp_path, {"t.csv": content}, "SELECT * FROM t", options))
+
+
+@pytest.mark.parametrize(
+    ("text", "want"),
+    [
+        ('"kind","paid"\n"1","glass",5\n"2","theft",6\n', [(1, "glass", 5), (2, "theft", 6)]),
+        ("id,paid\r\n1,5\r\n\r\nNotes\r\n\r\nIn euros\r\nOf 2024\r\n\r\n", [(1, 5)]),
+        ("drive\n4\n4\n4\nf\nf\nr\nr\n", [("4",)] * 3 + [("f",)] * 2 + [("r",)] * 2),
+    ],
+    ids=["labels of rows", "several notes", "labels and a digit"],
+)
+def test_one_paste_is_enough_and_loses_no_value(text, want, cluster, tmp_path):
+    assert mended(cluster, *write(tmp_path, {"t.csv": text}, "SELECT * FROM t"))[1] == want
+
+
+def test_a_short_row_far_from_the_end_is_not_taken_for_a_note(tmp_path):
+    said = refusal(*write(tmp_path, {"t.csv": "id,paid\n1\n" + "2,5\n" * 40}, "SELECT * FROM t"))
+    assert "line 2 has 1 fields" in said and "write `" not in said
+
+
+def test_files_whose_types_are_at_odds_are_refused_with_a_cell(tmp_path):
+    found = {"a.csv": "x\n5\n", "b.csv": "x\n2024-01-01\n"}
+    assert "`b.csv` has `2024-01-01` in `x` on line 2" in refusal(
+        *write(tmp_path, found, "SELECT x FROM t", {"path": "./"})
+    )

@@ -66,6 +66,7 @@ def test_a_column_that_shows_its_sign_needs_no_option(texts, want, cluster, tmp_
     ("text", "csv"),
     [
         ("0,5;192.168.100.200", {}),
+        ("0,5;192.168.100.200", {"decimal": ","}),
         ("0.5|1,2", {}),
         ("0.5|555 123 456", {}),
     ],
@@ -74,13 +75,6 @@ def test_addresses_and_lists_are_no_numbers_until_they_are_declared(text, csv, c
     found, sql = {"t.csv": f"paid{text[3]}x\n{text}\n"}, "SELECT * FROM t"
     assert "x: VARCHAR" in refusal(*write(tmp_path, found, sql, {"csv": csv}))
     assert rows(cluster, *write(tmp_path, found, sql, {"columns": {"x": "VARCHAR"}})) == [(0.5, text[4:])]
-
-
-def test_nor_under_a_decimal_comma(cluster, tmp_path):
-    found = {"t.csv": "paid;x\n0,5;192.168.100.200\n"}
-    assert rows(cluster, *write(tmp_path, found, "SELECT * FROM t", {"csv": {"decimal": ","}})) == [
-        (0.5, "192.168.100.200")
-    ]
 
 
 PAID = {"paid": "DOUBLE"}

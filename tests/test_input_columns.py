@@ -137,8 +137,8 @@ def test_a_fork_that_reads_more_is_refused_until_its_file_adds_the_lines(is_stre
     run = cluster.submit(*written("SELECT max(id) AS n FROM t"))
     rows_of(cluster, run)
     workflow, _ = written("SELECT max(paid) AS n FROM t")
-    refused = cluster.command("fork", run, "--at", 1, "--workflow", workflow, check=False)
+    refused = cluster.command("fork", run, "--at", 1, "--file", workflow, check=False)
     assert refused.returncode and "`paid`" in refused.stderr
     paste(workflow, refused.stderr)
-    fork = cluster.command("fork", run, "--at", 1, "--workflow", workflow).stdout.strip()
+    fork = cluster.command("fork", run, "--at", 1, "--file", workflow).stdout.strip()
     assert rows_of(cluster, fork)[-1] == (100,)

@@ -49,7 +49,7 @@ class Watch(SmallRuns):
         self.day(1)
         inputs = {"today": "days/{iteration}/", "watch": {"path": self.path, "refresh": 1}}
         if self.path == "watch.csv":
-            inputs["watch"]["columns"] = dict.fromkeys(before.keys() & after.keys(), "BIGINT")
+            inputs["watch"]["columns"] = dict.fromkeys(before, "BIGINT")
         loop = {"loop": {"iterations": 3}, "state": {"rules": {"start": rule("risk > 5")}}}
         run = self.submit({"inputs": inputs, "steps": {"s": sql}, "sinks": {"out": {"from": "s"}}} | loop)
         self.cluster.wait_for_version(run, 1)

@@ -64,9 +64,6 @@ impl Remedy {
     }
 
     fn apply(&self, spec: &mut InputSpec) {
-        fn differ<T: PartialEq>(one: &Option<T>, other: &Option<T>) -> bool {
-            one.is_some() && other.is_some() && one != other
-        }
         let (csv, mut column) = (&mut spec.csv, self.column.clone());
         if differ(&self.decimal, &csv.decimal) || differ(&self.date_format, &csv.date_format) {
             // An input has only one of each, which another column needs.
@@ -86,6 +83,10 @@ impl Remedy {
             }
         }
     }
+}
+
+fn differ<T: PartialEq>(one: &Option<T>, other: &Option<T>) -> bool {
+    one.is_some() && other.is_some() && one != other
 }
 
 /// The keys of an input that must change to meet these objections to its columns, each with its whole new value in YAML.
@@ -111,7 +112,13 @@ pub fn advice(spec: &InputSpec, objections: &[(&str, &Objection)]) -> String {
         true => "mend the files, or leave the column unread".into(),
         false => format!("beside the input's `path`, write {}", lines.join(" and ")),
     };
-    let others = objections.iter().filter_map(|(_, it)| it.remedy.otherwise.clone()).take(3);
+    let otherwise = |(column, Objection { remedy, .. }): &(&str, &Objection)| match &remedy.date_format {
+        Some(own) if differ(&remedy.date_format, &spec.csv.date_format) => {
+            Some(format!("`{column}` would fit `date_format: {own:?}`, in place of the input's"))
+        }
+        _ => remedy.otherwise.clone(),
+    };
+    let others = objections.iter().filter_map(otherwise).take(3);
     Vec::from_iter([first].into_iter().chain(others)).join(". ")
 }
 

@@ -21,21 +21,11 @@ pub(crate) fn check(
     paths: &[InputPath],
     inputs: &[Snapshot],
 ) -> Result<(), Vec<Diagnostic>> {
-    let with_mend =
-        |(input, met): (_, Vec<_>)| Some(Diagnostic { mend: mend(workflow, input, &met), ..diagnostic((input, met))? });
-    let found = Vec::from_iter(paths.iter().zip(met_by(graph, inputs)).filter_map(with_mend));
+    let found = Vec::from_iter(paths.iter().zip(met_by(graph, inputs)).filter_map(|(path, met)| {
+        let mend = declarations(workflow, path, &met);
+        Some(Diagnostic { mend, ..diagnostic((path, met))? })
+    }));
     if found.is_empty() { Ok(()) } else { Err(found) }
-}
-
-/// Declaring the types that the first files have keeps the answer. Any other remedy chooses one.
-fn mend(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -> Option<Mend> {
-    if met.is_empty() || met.iter().any(|(_, it)| it.ground != Ground::Undeclared) {
-        return None;
-    }
-    let keys = baton_connectors::mended_keys(&input.spec, met);
-    let written = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
-    let note = format!("gave `{}` {written}, as its files are now. Later files must fit that", input.name);
-    Some(Mend { edits: baton_sql::additions_to_input(workflow, &input.name, &keys).filter(|it| !it.is_empty())?, note })
 }
 
 /// For a `workflow` that does not compile, perhaps because such a column has no proper type: about those that it names.
@@ -98,6 +88,16 @@ fn diagnostic((input, mut met): (&InputPath, Vec<(&str, &Objection)>)) -> Option
     }
     let cause = format!("input `{name}`: {}", told.join("; "));
     (!told.is_empty()).then_some(Diagnostic { mend: None, line: *line, column: *column, cause, hint })
+}
+
+/// Declares the types that a fixed input would get. Every other objection takes a decision.
+fn declarations(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -> Option<Mend> {
+    let undeclared = Vec::from_iter(met.iter().filter(|(_, it)| it.ground == Ground::Undeclared).copied());
+    let keys = baton_connectors::mended_keys(&input.spec, &undeclared);
+    let lines = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
+    let note = format!("wrote {lines} for `{}`, as its files are now. Later files must fit those types", input.name);
+    (!keys.is_empty())
+        .then(|| Some(Mend { edits: baton_sql::additions_to_input(workflow, &input.name, &keys)?, note }))?
 }
 
 /// Takes from each rule call the values that come from such columns, and tells each stream which columns no plan reads.

@@ -187,9 +187,12 @@ pub(crate) fn diagnostic(
         true => ("model", "the file of a LightGBM or XGBoost model"),
         false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),
     };
-    let hint = match spec.topic() {
-        Some(_) => "docs/kafka.md describes topics and their connections".into(),
-        None => format!("give {wanted}, relative to the data root {data}"),
+    let hint = match error {
+        _ if spec.topic().is_some() => "docs/kafka.md describes topics and their connections".into(),
+        InputError::Damaged { .. } | InputError::Unsupported { .. } | InputError::Misfit { .. } if !spec.is_model => {
+            "docs/inputs.md says what can be read, and has an input's options".into()
+        }
+        _ => format!("give {wanted}, relative to the data root {data}"),
     };
     Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint, mend: None }
 }

@@ -61,16 +61,17 @@ fn a_large_file_is_cut_only_between_records() {
 fn a_malformed_file_is_refused() {
     let data = Data::new();
     for (contents, cause) in [
-        (&b"a,b\n1\n"[..], "byte 4 has 1 fields"),
+        (&b"a,b\n1\n"[..], "line 2 has 1 fields"),
         (b"a,b\n1,\"open\n2,3\n", "never closed"),
-        (b"a,b\n1,\"open\n2,3\n4,\"again\n5,6\n", "byte 4 has text after its closing quote at byte 18"),
+        (b"a,b\n1,\"open\n2,3\n4,\"again\n5,6\n", "line 2 has text after its closing quote at byte 18"),
         (b"a,b\n\xC3,\xA9\n", "UTF-8"),
-        (b"a,a\n1,2\n", "two columns"),
         (b"", "no header"),
     ] {
         data.write("t.csv", contents);
         assert_fails(data.pin("t.csv"), &["t.csv", cause]);
     }
+    data.write("t.csv", "a,a\n1,2\n");
+    assert_objects(data.pin("t.csv"), "a", "`t.csv` has two columns");
 }
 
 /// The rows of a stream's second batch, which has this one value.
@@ -87,10 +88,10 @@ fn second_batch(first_name: &str, first: impl AsRef<[u8]>, value: &str) -> Resul
 
 #[test]
 fn a_later_batch_must_fit_the_first_ones_types() {
-    assert_fails(second_batch("p.csv", "a\n1\n", "x"), &["s/2/p.csv", "`a` is Int64", "`x`"]);
+    assert_fails(second_batch("p.csv", "a\n1\n", "x"), &["s/2/p.csv", "`x` in `a` on line 2", "BIGINT"]);
     for first in ["a\n1\n", "a\n1.5\n", "a\n99999999999999999999\n"] {
         for value in ["01234", "+4420", "-007"] {
-            assert_fails(second_batch("p.csv", first, value), &["s/2/p.csv", "byte 2", value]);
+            assert_fails(second_batch("p.csv", first, value), &["s/2/p.csv", "line 2", value]);
         }
         assert!(second_batch("p.csv", first, "-1234").unwrap()[0].starts_with("-1234"));
     }
@@ -104,7 +105,7 @@ fn a_csv_batch_is_not_cast_to_the_types_of_a_parquet_one() {
         [(amount, "1.239"), (filed.clone(), "2024-01-01T00:00:00.123456"), (filed, "2024-01-01T00:00:00+02:00")]
     {
         let first = encode(&[("a", first)], None);
-        assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "byte 2", value]);
+        assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "line 2", value]);
         assert_eq!(second_batch("p.parquet", &first, "").unwrap(), ["NULL"]);
     }
 }
@@ -128,7 +129,7 @@ fn a_long_whole_number_is_not_rounded_to_a_double() {
     for value in
         ["9007199254740993", "9007199254740993.", "-9007199254740993.0", "-123456789012345678901234567890123456789012"]
     {
-        assert_fails(second_batch("p.csv", "a\n1.5\n", value), &["s/2/p.csv", "byte 2", value]);
+        assert_fails(second_batch("p.csv", "a\n1.5\n", value), &["s/2/p.csv", "line 2", value]);
     }
     assert!(second_batch("p.csv", "a\n1.5\n", "9007199254740992.00").is_ok());
     for value in ["9007199254740992", "100000000000000000000000", "99999999999999991611392", "0.10000000000000001"] {
@@ -156,7 +157,7 @@ fn a_csv_batch_has_the_values_that_the_types_of_a_parquet_one_hold_exactly() {
             assert_eq!(second_batch("p.parquet", &first, value).unwrap(), [value]);
         }
         for value in others.split_whitespace() {
-            assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "byte 2", value]);
+            assert_fails(second_batch("p.parquet", &first, value), &["s/2/p.csv", "line 2", value]);
         }
     }
 }

@@ -111,3 +111,9 @@ fn assert_fails<T>(result: Result<T, InputError>, parts: &[&str]) {
     assert!(!error.is_transient(), "{error}");
     assert!(parts.iter().all(|part| error.to_string().contains(part)), "{error} should mention {parts:?}");
 }
+
+#[track_caller]
+fn assert_objects(pinned: Result<Snapshot, InputError>, column: &str, part: &str) {
+    let objections = pinned.unwrap().mapping.objections.clone();
+    assert!(objections.get(column).into_iter().flatten().any(|it| it.message.contains(part)), "{objections:?}");
+}

@@ -12,31 +12,29 @@ use super::{
 pub fn additions_to_input(workflow: &str, input: &str, keys: &[(&str, String)]) -> Option<Vec<Edit>> {
     let source = workflow.trim_start_matches('\u{feff}');
     let root = yaml::parse(source).ok()?;
-    let entry = value_of(value_of(&root, "inputs")?, input)?;
+    let [name, entry] = item(&item(&root, "inputs")?[1], input)?;
+    let gap = own_gap(source, name, entry)?;
     let written = |(key, value): &(&str, String)| format!("{key}: {value}");
     if let Shape::Scalar = entry.shape {
         let options = Vec::from_iter(keys.iter().map(written)).join(", ");
-        let new = format!("{{path: {:?}, {options}}}", entry.text.value.trim());
-        return Some(vec![edit(source, entry.bytes.start, &source[entry.bytes.clone()], new)]);
+        let new = format!("{{path: '{}', {options}}}", entry.text.value.trim().replace('\'', "''"));
+        return (gap.trim() == ":").then(|| vec![edit(source, entry.bytes.start, &source[entry.bytes.clone()], new)]);
     }
     let (mut edits, mut new_keys) = (Vec::new(), Vec::new());
     for option @ (key, value) in keys {
-        match value_of(entry, key) {
-            None => new_keys.push(written(option)),
-            Some(own) if items(own).is_empty() => {
-                let old = &source[own.bytes.clone()];
-                (!old.is_empty()).then(|| edits.push(edit(source, own.bytes.start, old, value.clone())))?;
-            }
-            Some(own) => {
-                let all = yaml::parse(value).ok()?;
-                let new = items(&all).iter().filter(|[key, _]| value_of(own, &key.text.value).is_none());
-                edits.push(append(
-                    source,
-                    own,
-                    new.map(|[key, it]| value[key.bytes.start..it.bytes.end].into()).collect(),
-                )?);
-            }
-        }
+        let Some([name, own]) = item(entry, key) else {
+            new_keys.push(written(option));
+            continue;
+        };
+        own_gap(source, name, own)?;
+        edits.push(if items(own).is_empty() {
+            let old = Some(&source[own.bytes.clone()]).filter(|old| !old.is_empty())?;
+            edit(source, own.bytes.start, old, value.clone())
+        } else {
+            let all = yaml::parse(value).ok()?;
+            let new = items(&all).iter().filter(|[key, _]| item(own, &key.text.value).is_none());
+            append(source, own, new.map(|[key, it]| value[key.bytes.start..it.bytes.end].into()).collect())?
+        });
     }
     if !new_keys.is_empty() {
         let last = append(source, entry, new_keys)?;
@@ -73,6 +71,12 @@ fn items(mapping: &Yaml) -> &[[Yaml; 2]] {
     if let Shape::Mapping(items) = &mapping.shape { items.as_chunks().0 } else { &[] }
 }
 
-fn value_of<'a>(mapping: &'a Yaml, key: &str) -> Option<&'a Yaml> {
-    items(mapping).iter().find(|[own, _]| *own.text.value == *key).map(|[_, value]| value)
+fn item<'a>(mapping: &'a Yaml, key: &str) -> Option<&'a [Yaml; 2]> {
+    items(mapping).iter().find(|[own, _]| *own.text.value == *key)
+}
+
+/// What stands between a key and its value, unless that is an alias or has an anchor: an edit would reach others too.
+fn own_gap<'a>(source: &'a str, key: &Yaml, value: &Yaml) -> Option<&'a str> {
+    let has_anchor = |line: &str| line.split('#').next().is_some_and(|code| code.contains('&'));
+    source.get(key.bytes.end..value.bytes.start).filter(|gap| !gap.lines().any(has_anchor))
 }

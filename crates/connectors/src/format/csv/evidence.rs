@@ -1,5 +1,7 @@
 //! What the cells of a CSV column show: the type that all of them fit, or that they could be read in more than one way.
 
+use std::net::Ipv4Addr;
+
 use arrow::datatypes::DataType;
 
 use super::{
@@ -68,7 +70,9 @@ pub(super) struct Evidence {
     formats: Option<Vec<DateFormat>>,
     pub signs: Signs,
     pub scales: Scales,
-    /// The first cell that is no number or date, the first date in one of the `formats`, and the cell that left no type.
+    /// The first cell, the first that is no number or date, the first date in one of the `formats`, and the cell that
+    /// left no type.
+    first: Option<Cell>,
     other: Option<Cell>,
     date: Option<Cell>,
     last_straw: Option<Cell>,
@@ -92,8 +96,8 @@ impl Evidence {
                 self.declarable.intersect(fitting);
                 self.signs.observe(text, notation.decimals, place);
                 self.numbers += 1;
-                if !self.scales.observe(&number) {
-                    // Such as `12E3`, which is also a code.
+                if !self.scales.observe(&number) || (text.len() > number.len() && text.parse::<Ipv4Addr>().is_ok()) {
+                    // `12E3` is also a code, and `192.168.100.200` an address.
                     fitting = Candidates::NONE;
                 }
             }
@@ -105,9 +109,13 @@ impl Evidence {
             _ if !fitting.is_empty() || !may_be_value(text) => self.count_other(text, place),
             _ => fitting = self.count_odd(text, notation, place),
         }
+        let before = self.types;
         self.types.intersect(fitting);
-        if !was_empty && self.types.is_empty() {
-            self.last_straw = Some(Cell::new(place, text));
+        if self.types != before {
+            self.first.get_or_insert_with(|| Cell::new(place, text));
+            if self.types.data_type() == DataType::Utf8 {
+                self.last_straw.get_or_insert_with(|| Cell::new(place, text));
+            }
         }
     }
 
@@ -155,7 +163,8 @@ impl Evidence {
 
     /// Adds what `later` cells show. Their lines were counted from this one.
     pub fn merge(&mut self, mut later: Self, line: u64) {
-        let cells = [&mut later.other, &mut later.date, &mut later.last_straw, &mut later.signs.example];
+        let cells =
+            [&mut later.first, &mut later.other, &mut later.date, &mut later.last_straw, &mut later.signs.example];
         cells.into_iter().flatten().for_each(|cell| cell.place.1 += line);
         self.types.intersect(later.types);
         self.declarable.intersect(later.declarable);
@@ -173,7 +182,9 @@ impl Evidence {
         self.scales.merge(&later.scales);
         self.other = self.other.take().or(later.other);
         self.date = self.date.take().or(later.date);
-        self.last_straw = self.last_straw.take().or(later.last_straw);
+        let at_odds = later.first.clone().filter(|_| self.types.data_type() == DataType::Utf8);
+        self.last_straw = self.last_straw.take().or(later.last_straw).or(at_odds);
+        self.first = self.first.take().or(later.first);
     }
 
     /// Whether most of its cells are numbers.
@@ -209,10 +220,9 @@ impl Evidence {
             }
             _ => return Ok(data_type),
         };
-        // The cells that have no type in common may be in different blocks.
-        let unknown = Cell::new((0, 0), "several kinds of value");
+        let cell = cell.as_ref().or(self.first.as_ref()).expect("a column without a cell has the type `Null`");
         let remedy = self.remedy(subject.column, None, input);
-        Err(subject.objection(Ground::Ambiguous, cell.as_ref().unwrap_or(&unknown), problem, remedy).into())
+        Err(subject.objection(Ground::Ambiguous, cell, problem, remedy).into())
     }
 
     fn is_plain_text(&self) -> bool {
@@ -244,7 +254,12 @@ impl Evidence {
         };
         let formats = self.formats.as_deref();
         let is_stuck = data_type == DataType::Utf8 || formats == Some(&[]) || self.signs.is_mixed();
-        let Some(nulls) = self.others.all_texts().filter(|_| !is_stuck) else { return as_text() };
+        // Several words that outnumber the values are labels, as `f` and `r` are beside `4`.
+        let may_be_nulls =
+            |texts: &Vec<_>| declared.is_some() || texts.len() < 2 || self.others.all < self.numbers + self.dates;
+        let Some(nulls) = self.others.all_texts().filter(|texts| !is_stuck && may_be_nulls(texts)) else {
+            return as_text();
+        };
         let decimal = (data_type.is_numeric() && !self.signs.is_settled(input)).then(|| self.signs.likely_mark(input));
         let mut others = vec![format!("if it is text, `{}: VARCHAR`", scalar(column))];
         match (formats, decimal) {

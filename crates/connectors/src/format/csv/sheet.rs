@@ -4,11 +4,15 @@ use std::sync::Arc;
 
 use baton_types::CsvOptions;
 
-use super::{evidence::is_value, notation::Notation, numbers::Decimals, records::Records, sniff, text::Text};
+use super::{
+    evidence::is_value, notation::Notation, numbers::Decimals, records::Records, sniff, text::Text, values::Candidates,
+};
 use crate::{InputError, InputSpec, error::Result, format::columns::MAX_COLUMNS, objection::written, store::OpenFile};
 
 /// The header, and all before it, is read again for each block of the file.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
+/// No message advises to leave out more.
+const MOST_FOOTER_LINES: u64 = 30;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 pub(super) struct Sheet {
@@ -56,8 +60,9 @@ impl Sheet {
 
         let mut first_row = Records::new(records.text.sample(), delimiter);
         first_row.next_line = records.next_line;
+        let has_lone_nulls = header.len() == 1 && !first_row.text.ahead()?.is_empty();
         let outcome = next_filled(&mut first_row);
-        let has_rows = outcome != Ok(false) || !records.text.is_all_read() || header.len() == 1;
+        let has_rows = outcome != Ok(false) || !records.text.is_all_read() || has_lone_nulls;
         let first_row = (outcome == Ok(true)).then_some(first_row);
         let has_closing_delimiter =
             first_row.as_ref().is_some_and(|row| row.width() == header.len() + 1 && row.is_blank_from(header.len()));
@@ -66,7 +71,7 @@ impl Sheet {
         let columns = header.iter().cloned().zip(0..).filter(|(name, _)| !name.is_empty() || unnamed == 1).collect();
         let (header_line, options) = (records.line(), options.clone());
         let sheet = Self { records, notation, columns, has_rows, header, header_line, has_closing_delimiter, options };
-        if sheet.options.names.is_empty() && sheet.header.iter().all(|name| name.is_empty() || is_value(name)) {
+        if sheet.options.names.is_empty() && sheet.header_is_row() {
             return Err(sheet.without_header());
         } else if let Some(row) = first_row.filter(|_| unnamed > 1)
             && row.fields()?.zip(&sheet.header).filter(|(field, name)| name.is_empty() && !field.is_empty()).count() > 1
@@ -75,6 +80,13 @@ impl Sheet {
             return Err(row.damaged(format!("has values in columns that have no name; {advice}")));
         }
         Ok(sheet)
+    }
+
+    fn header_is_row(&self) -> bool {
+        // `NaN` and `inf` are numbers only beside another.
+        let is_cell =
+            |name: &String| self.notation.text(name).is_empty() || is_value(name) || Candidates::of(name).has_number();
+        self.header.iter().all(is_cell) && self.header.iter().any(|name| is_value(name))
     }
 
     fn without_header(&self) -> InputError {
@@ -93,6 +105,26 @@ impl Sheet {
     fn if_header(&self, line: u64) -> String {
         let options = written(&CsvOptions { skip: line.saturating_sub(1), ..self.options.clone() });
         format!("if it is the header, write `csv: {options}` beside the input's `path`")
+    }
+
+    /// R writes no name above its rows' labels.
+    fn if_labelled(&self) -> String {
+        let (names, skip) = self.renamed();
+        let options =
+            written(&CsvOptions { names: [vec!["row".into()], names].concat(), skip, ..self.options.clone() });
+        format!("if the first column has no name, write `csv: {options}` beside the input's `path`")
+    }
+
+    /// For a record with too few fields.
+    fn if_footer(&self) -> Result<String> {
+        let mut rest = self.records.text.sample();
+        let rest = String::from_utf8_lossy(rest.ahead()?);
+        let lines = 1 + if self.options.skip_last == 0 { rest.trim_end() } else { &rest }.lines().count() as u64;
+        if !self.records.text.is_all_read() || lines > MOST_FOOTER_LINES {
+            return Ok("add the fields that it lacks; only lines at the end can be left out, by `skip_last`".into());
+        }
+        let options = written(&CsvOptions { skip_last: self.options.skip_last + lines, ..self.options.clone() });
+        Ok(format!("if it and all below it are no rows, write `csv: {options}` beside the input's `path`"))
     }
 
     /// The header with a number after each repeated name, and its line.
@@ -137,14 +169,13 @@ impl Sheet {
             }
             let advice = match self.has_closing_delimiter {
                 true => "the first row ends with one more delimiter, and this one does not".into(),
+                false if width == header_width + 1 && records.line() == self.header_line + 1 && header_width > 1 => {
+                    format!("a field with the `delimiter` in it needs quotes, or {}", self.if_labelled())
+                }
                 false if width > header_width => {
                     format!("a field with the `delimiter` in it needs quotes, or {}", self.if_header(records.line()))
                 }
-                false => {
-                    let options =
-                        written(&CsvOptions { skip_last: self.options.skip_last + 1, ..self.options.clone() });
-                    format!("if it is the last line and no row, write `csv: {options}` beside the input's `path`")
-                }
+                false => self.if_footer()?,
             };
             return Err(records.damaged(format!("has {width} fields, and the header {header_width}; {advice}")));
         }

@@ -18,7 +18,7 @@ use super::narrow;
 
 /// The types that every value of a column so far fits. As an intersection of sets, it does not depend on the order of
 /// the values, or on how they were grouped.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Candidates(u16);
 
 const BOOLEAN: u16 = 1;

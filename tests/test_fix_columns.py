@@ -1,0 +1,83 @@
+"""`check --fix` declares the columns that are read of CSV files which have yet to come."""
+
+from datetime import date
+
+import pytest
+
+from harness.command import baton
+from harness.queries import refusal, rows, write
+
+REST = "loop: {iterations: 2}\nsteps:\n  q: %s  # the query\nsinks: {out: {from: q}}\n"
+COLUMNS = "columns: {id: BIGINT, paid: DOUBLE}"
+BATCHES = ["id,paid,note\n7,1.5,$9\n", "id,paid,note\n9,2,$8\n"]
+
+
+def stream(folder, inputs, sql="SELECT id / 2, paid FROM t", batches=BATCHES):
+    files = {f"{n}/{name}": it for n, text in enumerate(batches, 1) for name, it in [("a.csv", text), ("_SUCCESS", "")]}
+    workflow, data = write(folder, files, sql)
+    workflow.write_bytes((inputs + REST % sql).encode())
+    return workflow, data
+
+
+def fix(workflow, data):
+    return baton("check", workflow, "--data", data, "--fix", check=False)
+
+
+LAYOUTS = {
+    "a path": ("inputs:\n  t: ./{iteration}/  # é\n", f"inputs:\n  t: {{path: './{{iteration}}/', {COLUMNS}}}  # é\n"),
+    "in quotes": ('inputs: {t: "{iteration}/"}\n', f"inputs: {{t: {{path: '{{iteration}}/', {COLUMNS}}}}}\n"),
+    "in braces": ('inputs: {t: {path: "{iteration}/",}}\n', f'inputs: {{t: {{path: "{{iteration}}/", {COLUMNS},}}}}\n'),
+    "a block": (
+        "inputs:\n  t:  # a & b\n    path: ./{iteration}/  # é\n\n",
+        f"inputs:\n  t:  # a & b\n    path: ./{{iteration}}/  # é\n    {COLUMNS}\n\n",
+    ),
+    "from Windows": (
+        "\ufeffinputs:\r\n  t:\r\n    path: ./{iteration}/\r\n",
+        f"\ufeffinputs:\r\n  t:\r\n    path: ./{{iteration}}/\r\n    {COLUMNS}\r\n",
+    ),
+    "some columns": (
+        "inputs:\n  t:\n    columns:\n      id: int  # small\n    path: ./{iteration}/\n",
+        "inputs:\n  t:\n    columns:\n      id: int  # small\n      paid: DOUBLE\n    path: ./{iteration}/\n",
+    ),
+    "no columns": (
+        "inputs:\n  t:\n    columns: {}\n    path: ./{iteration}/\n",
+        f"inputs:\n  t:\n    {COLUMNS}\n    path: ./{{iteration}}/\n",
+    ),
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_the_columns_are_added_and_all_else_is_kept(layout, cluster, tmp_path):
+    before, after = LAYOUTS[layout]
+    workflow, data = stream(tmp_path, before)
+    done = fix(workflow, data)
+    assert done.returncode == 0 and "paid: DOUBLE" in done.stdout, done.stderr
+    assert workflow.read_bytes().decode() == after + REST % "SELECT id // 2, paid FROM t"
+    assert rows(cluster, workflow, data) == [(3, 1.5), (4, 2.0)]
+
+
+def test_the_order_of_the_first_dates_holds_for_the_later_ones(cluster, tmp_path):
+    batches = ['"Day, local",iso\n1/25/2024,2024-01-25\n', '"Day, local",iso\n2/3/2024,2024-02-03\n']
+    workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT * FROM t", batches)
+    assert fix(workflow, data).returncode == 0
+    assert rows(cluster, workflow, data) == [(date(2024, 1, 25),) * 2, (date(2024, 2, 3),) * 2]
+
+
+def test_a_refreshed_file_gets_them_too(tmp_path):
+    workflow, data = stream(tmp_path, "inputs:\n  t: {path: 1/a.csv, refresh: 1}\n", "SELECT id, paid FROM t")
+    assert fix(workflow, data).returncode == 0
+    assert f"refresh: 1, {COLUMNS}}}" in workflow.read_text()
+
+
+def test_an_ambiguous_column_is_left_to_the_user(tmp_path):
+    workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT * FROM t")
+    assert fix(workflow, data).returncode != 0
+    assert COLUMNS in workflow.read_text() and "`$9` in `note`" in refusal(workflow, data)
+
+
+def test_so_are_options_that_inputs_share(tmp_path):
+    inputs = "inputs:\n  u: &shared {path: '{iteration}/'}\n  t: *shared\n"
+    workflow, data = stream(tmp_path, inputs, "SELECT t.id, u.paid FROM t JOIN u USING (id)")
+    before = workflow.read_text()
+    done = fix(workflow, data)
+    assert done.returncode != 0 and "columns: {id: BIGINT}" in done.stderr and workflow.read_text() == before
