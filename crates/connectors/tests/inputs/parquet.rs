@@ -210,15 +210,16 @@ fn columns_are_matched_by_name() {
     data.write("t/0.parquet", encode(&[("a", longs([1])), ("b", Arc::new(NullArray::new(1)))], None));
     data.write("t/1.parquet", encode(&[("b", longs([4])), ("a", longs([3]))], None));
     assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|NULL", "3|4"]);
-    let narrow: ArrayRef = Arc::new(Int32Array::from(vec![1]));
-    for (columns, difference) in [
-        (vec![("c", longs([1]))], "lacks `a`"),
-        (vec![("a", longs([1])), ("B", longs([1]))], "`B` is also spelt `b`"),
-        (vec![("a", longs([1])), ("b", narrow)], "`b` is Int32, not Int64"),
-    ] {
-        data.write("t/2.parquet", encode(&columns, None));
-        assert_fails(data.pin("t"), &["t/2.parquet", difference]);
-    }
+    let pinned_with = |columns: &[(&str, ArrayRef)]| {
+        data.write("t/2.parquet", encode(columns, None));
+        data.pin("t")
+    };
+    assert_fails(pinned_with(&[("c", longs([1]))]), &["t/2.parquet", "lacks `a`"]);
+    assert_objects(pinned_with(&[("a", longs([1])), ("B", longs([1]))]), "b", "`B` is also spelt `b`");
+    let text: ArrayRef = Arc::new(StringArray::from(vec!["1"]));
+    assert_objects(pinned_with(&[("a", longs([1])), ("b", text)]), "b", "`b` is Utf8, not Int64");
+    pinned_with(&[("a", longs([1])), ("b", Arc::new(Int32Array::from(vec![2])))]).unwrap();
+    assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|NULL", "3|4", "1|2"]);
 }
 
 #[test]
@@ -333,7 +334,9 @@ fn nested_parts_without_a_type_take_that_of_other_files() {
     let wanted = ["[]|{id: 1, note: 5}", "[7]|{id: 1, note: NULL}", "[NULL]|{id: 1, note: NULL}"];
     assert_eq!(data.rows("t", 1 << 20).unwrap(), wanted);
     data.write("t/3.parquet", nested(Arc::new(Int32Array::from(vec![7])), nulls(1)));
-    assert_fails(data.pin("t"), &["t/3.parquet", "`codes` is List(Int32), not List(Int64)"]);
+    assert_eq!(data.rows("t", 1 << 20).unwrap()[3], "[7]|{id: 1, note: NULL}");
+    data.write("t/3.parquet", nested(Arc::new(StringArray::from(vec!["7"])), nulls(1)));
+    assert_objects(data.pin("t"), "codes", "`codes` is List(Utf8), not List(Int64)");
 }
 
 /// parquet-mr names the obsolete bit packing for levels that a column does not have.

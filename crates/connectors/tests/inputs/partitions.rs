@@ -145,10 +145,11 @@ fn a_column_that_only_some_files_have_is_null_in_the_others() {
     data.write("t/1.parquet", encode(&[("new", longs([4])), ("a", longs([3]))], None));
     data.write("t/2.parquet", encode(&[("a", longs([5])), ("old", longs([6])), ("new", longs([7]))], None));
     assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|2|NULL", "3|NULL|4", "5|6|7"]);
-    for (names, cause) in [(["a", "New"], "`New` is also spelt `new`"), (["x", "y"], "lacks `a`, and all the others")] {
-        data.write("t/3.parquet", encode(&names.map(|name| (name, longs([1]))), None));
-        assert_fails(data.pin("t"), &["t/3.parquet", cause]);
-    }
+    assert_objects(data.pin("t"), "old", "`t/1.parquet` lacks `old`");
+    data.write("t/3.parquet", encode(&["a", "New"].map(|name| (name, longs([1]))), None));
+    assert_objects(data.pin("t"), "new", "`New` is also spelt `new`");
+    data.write("t/3.parquet", encode(&["x", "y"].map(|name| (name, longs([1]))), None));
+    assert_fails(data.pin("t"), &["t/3.parquet", "lacks `a`, and all the others"]);
 }
 
 #[test]
