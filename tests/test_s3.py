@@ -369,7 +369,9 @@ def test_a_gateways_page_does_not_pass_for_the_end_of_a_batch(s3, proxy, cluster
     bucket, workflow = s3.new_bucket(), tmp_path / "stream.yaml"
     for key in ("t/1/a.csv", "t/1/_SUCCESS", "t/2/a.csv"):
         s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
-    workflow.write_text("inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}")
+    workflow.write_text(
+        "inputs: {t: {path: 't/{iteration}/', columns: {id: BIGINT}}}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
+    )
     proxy.fault = lambda _, path: "maintenance" if path.endswith("2/_SUCCESS") else None
     run = cluster.submit(workflow, f"s3://{bucket}")
     status = cluster.wait_for_status(
@@ -388,7 +390,9 @@ def test_a_gateways_page_is_not_pinned_as_a_file_of_a_batch(s3, proxy, cluster, 
     bucket, workflow, faults = s3.new_bucket(), tmp_path / "stream.yaml", ["maintenance"]
     for key in ("t/1/a.csv", "t/1/_SUCCESS"):
         s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
-    workflow.write_text("inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}")
+    workflow.write_text(
+        "inputs: {t: {path: 't/{iteration}/', columns: {id: BIGINT}}}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
+    )
     run = cluster.submit(workflow, f"s3://{bucket}")
     proxy.fault = lambda method, path: method == "HEAD" and path.endswith("2/a.csv") and faults and faults.pop()
     for key in ("t/2/a.csv", "t/2/_SUCCESS"):
@@ -404,7 +408,7 @@ def test_a_gateways_page_does_not_pass_for_a_change_of_a_file(page, s3, proxy, c
         s3.client.put_object(Bucket=bucket, Key=key, Body=b"id\n1\n")
     proxy.fault = lambda method, path: page if method == "GET" and "2/a.csv" in path else None
     (workflow := tmp_path / "w.yaml").write_text(
-        "inputs: {t: 't/{iteration}/'}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
+        "inputs: {t: {path: 't/{iteration}/', columns: {id: BIGINT}}}\nloop: {iterations: 2}\nsinks: {t: {from: t}}"
     )
     run = cluster.submit(workflow, f"s3://{bucket}")
     assert cluster.wait_for_status(run, "the page", lambda it: "2/a.csv" in (it["reason"] or ""))["phase"] != "failed"

@@ -33,7 +33,8 @@ def write_sum(tmp_path, lookup):
     """Each of two versions has the sum of the lookup's amounts."""
     write_batch(tmp_path / "data", 1)
     (tmp_path / "workflow.yaml").write_text(
-        f'inputs: {{today: "days/{{iteration}}/", lookup: {lookup}}}\nloop: {{iterations: 2}}\n'
+        f'inputs: {{today: {{path: "days/{{iteration}}/", columns: {{n: BIGINT}}}}, lookup: {lookup}}}\n'
+        "loop: {iterations: 2}\n"
         "sinks: {total: {from: total}}\nsteps: {total: 'SELECT sum(amount * n) AS total FROM lookup, today'}\n"
     )
     return tmp_path / "workflow.yaml", tmp_path / "data"
