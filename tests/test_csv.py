@@ -382,8 +382,9 @@ def test_a_refusal_names_its_cause(content, options, words, tmp_path):
         ('"kind","paid"\n"1","glass",5\n"2","theft",6\n', [(1, "glass", 5), (2, "theft", 6)]),
         ("id,paid\r\n1,5\r\n\r\nNotes\r\n\r\nIn euros\r\nOf 2024\r\n\r\n", [(1, 5)]),
         ("drive\n4\n4\n4\nf\nf\nr\nr\n", [("4",)] * 3 + [("f",)] * 2 + [("r",)] * 2),
+        ("code\n250\n401\nV70\n", [("250",), ("401",), ("V70",)]),
     ],
-    ids=["labels of rows", "several notes", "labels and a digit"],
+    ids=["labels of rows", "several notes", "labels and a digit", "codes"],
 )
 def test_one_paste_is_enough_and_loses_no_value(text, want, cluster, tmp_path):
     assert mended(cluster, *write(tmp_path, {"t.csv": text}, "SELECT * FROM t"))[1] == want

@@ -25,7 +25,7 @@ def confined(tmp_path_factory):
         cluster.private, cluster.ann = folder / "data-private", cluster.token("ann")
         for root, value in [(cluster.private, SECRET), (cluster.data, "harmless")]:
             (root / "t").mkdir(parents=True)
-            (root / "t/a.csv").write_text(f"{value}\n{value}\n")
+            (root / "t/a.csv").write_text(f"{value}\n{value} row\n")
         yield cluster
     assert SECRET not in cluster.logs()
 

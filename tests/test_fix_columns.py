@@ -24,8 +24,8 @@ def fix(workflow, data):
 
 
 LAYOUTS = {
-    "a path": ("inputs:\n  t: ./{iteration}/  # é\n", f"inputs:\n  t: {{path: './{{iteration}}/', {COLUMNS}}}  # é\n"),
-    "in quotes": ('inputs: {t: "{iteration}/"}\n', f"inputs: {{t: {{path: '{{iteration}}/', {COLUMNS}}}}}\n"),
+    "a path": ("inputs:\n  t: ./{iteration}/  # é\n", f'inputs:\n  t: {{path: "./{{iteration}}/", {COLUMNS}}}  # é\n'),
+    "in quotes": ('inputs: {t: "{iteration}/"}\n', f'inputs: {{t: {{path: "{{iteration}}/", {COLUMNS}}}}}\n'),
     "in braces": ('inputs: {t: {path: "{iteration}/",}}\n', f'inputs: {{t: {{path: "{{iteration}}/", {COLUMNS},}}}}\n'),
     "a block": (
         "inputs:\n  t:  # a & b\n    path: ./{iteration}/  # é\n\n",

@@ -17,7 +17,8 @@ from harness.secured import request
 @pytest.fixture
 def submission(tmp_path):
     """The arguments that submit a run which goes on until it is stopped."""
-    workflow = 'loop: {iterations: 2}\ninputs: {today: "days/{iteration}/"}\nsinks: {out: {from: today}}'
+    inputs = 'inputs: {today: {path: "days/{iteration}/", columns: {id: BIGINT}}}'
+    workflow = f"loop: {{iterations: 2}}\n{inputs}\nsinks: {{out: {{from: today}}}}"
     (tmp_path / "waiting.yaml").write_text(workflow)
     (batch := tmp_path / "days/1").mkdir(parents=True)
     (batch / "rows.csv").write_text("id\n1\n")

@@ -79,7 +79,8 @@ def test_the_values_outlive_the_coordinator(tmp_path):
 
     def arrive(batch):
         files = {f"{batch}/a.csv": CLAIMS["t.csv"], f"{batch}/_SUCCESS": ""}
-        return write(tmp_path, files, sql, {"path": "{iteration}/"}, **sections)
+        columns = {"id": "BIGINT", "amount": "BIGINT"}
+        return write(tmp_path, files, sql, {"path": "{iteration}/", "columns": columns}, **sections)
 
     with Cluster(tmp_path / "cluster", 3) as cluster:
         run = cluster.submit(*arrive(1), *settings(low=10, high=100, step=7, stop=21))

@@ -14,6 +14,8 @@ from harness.secured import request
 
 LONG, SHORT = 4_000_000, len("none")
 
+TODAY = {"path": "days/{iteration}/", "columns": {"quarter": "BIGINT"}}
+
 
 def write(folder, **workflow):
     (folder / "workflow.yaml").write_text(yaml.safe_dump({"inputs": {"claims": "claims/"}} | workflow))
@@ -110,7 +112,7 @@ def test_a_carried_table_with_many_changes_is_restored_in_the_memory_that_made_i
     """
     workflow = write(
         tmp_path,
-        inputs={"claims": "claims/", "today": "days/{iteration}/"},
+        inputs={"claims": "claims/", "today": TODAY},
         loop={"iterations": 17},
         carry={"profiles": {"key": ["claim_id"], "start": start, "update": update}},
         steps={"total": "SELECT count(*) AS claims, min(n) AS least, max(n) AS most FROM profiles"},
@@ -138,7 +140,7 @@ def test_states_in_flight_are_saved_in_files_of_bounded_size(claims, tmp_path):
     }
     workflow = write(
         tmp_path,
-        inputs={"claims": "claims/", "today": "days/{iteration}/"},
+        inputs={"claims": "claims/", "today": TODAY},
         loop={"iterations": 9, "in_flight": 8},
         state={"weights": weights},
         steps={"total": "SELECT sum(n) AS n FROM weights WHERE EXISTS (SELECT 1 FROM today)"},
@@ -209,7 +211,7 @@ def test_a_rule_set_that_has_grown_goes_on_after_a_restart(tmp_path):
     """
     workflow = write(
         tmp_path,
-        inputs={"today": "days/{iteration}/"},
+        inputs={"today": TODAY},
         loop={"iterations": 41},
         state={"rules": {"start": "SELECT 0 AS rule_id, 'day > 1' AS predicate, 1 AS weight", "next": more}},
         steps={"days": "SELECT quarter AS day FROM today", "total": "SELECT sum(rule_score(rules)) AS n FROM days"},

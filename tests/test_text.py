@@ -93,7 +93,7 @@ def rule(predicate):
 
 def second_batch(text):
     files = {"days/1/a.csv": "id\n1\n", "days/2/a.csv": text, "days/1/_SUCCESS": "", "days/2/_SUCCESS": ""}
-    return {"files": files, "inputs": {"claims": "days/{iteration}/"}}
+    return {"files": files, "inputs": {"claims": {"path": "days/{iteration}/", "columns": {"id": "BIGINT"}}}}
 
 
 ERRORS = {
@@ -109,7 +109,7 @@ ERRORS = {
         "start of `notes`: two rows have the same key",
     ),
     "csv_value": (second_batch(f"id\n{CANARY}\n"), "input `claims`: `days/2/a.csv`"),
-    "csv_header": (second_batch(f"id,{CANARY},{CANARY}\n1,2,3\n"), "input `claims`: `days/2/a.csv`"),
+    "csv_header": (second_batch(f"id,{CANARY}\n1,2,3\n"), "input `claims`: `days/2/a.csv`"),
 }
 
 
@@ -117,7 +117,8 @@ def test_only_the_submitter_sees_the_value_that_puts_a_type_in_doubt(fleet, tmp_
     files = {"claims.csv": f"id,note\n1,980\n2,12400\n3,{CANARY}\n"}
     workflow = write(tmp_path, files=files, **query("SELECT max(note) FROM claims"))
     assert CANARY in fleet.command("submit", workflow, "--data", tmp_path, check=False).stderr
-    fleet.wait_for_phase(fleet.submit(write(tmp_path, files=files), tmp_path), "finished")
+    unread = write(tmp_path, files=files, **query("SELECT id FROM claims"))
+    fleet.wait_for_phase(fleet.submit(unread, tmp_path), "finished")
 
 
 @pytest.mark.parametrize("name", ERRORS)

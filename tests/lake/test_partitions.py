@@ -93,7 +93,7 @@ def test_a_partition_column_has_the_declared_type(folder_lake, tmp_path):
     inputs = {"plain": "t/", "declared": {"path": "t/", "columns": {"code": "VARCHAR"}}}
     got = folder_lake.read(inputs, {f"of_{name}": f"SELECT max(code) AS code FROM {name}" for name in inputs})
     assert [table["code"].to_pylist() for table in got.values()] == [[10], ["7"]]
-    assert "its partition has `10`" in folder_lake.refusal({"path": "t/", "columns": {"code": "DATE"}})
+    assert "has `10` in `code`" in folder_lake.refusal({"path": "t/", "columns": {"code": "DATE"}})
 
 
 @pytest.mark.parametrize("kind", ["parquet", "csv"])
@@ -104,8 +104,10 @@ def test_a_column_that_was_added_is_null_in_older_files_and_does_not_stop_a_stre
         (folder / "_SUCCESS").touch()
     lake.put(tmp_path / "made", "t")
     whole = pa.table({"id": [1, 2], "channel": [None, "web"], "day": [1, 2]})
-    assert rows(lake.read({"t": "t/"})["t"]) == rows(whole)
-    assert lake.read({"t": "t/day={iteration}/"}, iterations=2)["t"].to_pydict() == {"id": [1, 2]}
+    assert "lacks `channel`" in lake.refusal("t/")
+    assert rows(lake.read({"t": {"path": "t/", "optional": ["channel"]}})["t"]) == rows(whole)
+    stream = {"path": "t/day={iteration}/", "columns": {"id": "INT"}}
+    assert lake.read({"t": stream}, iterations=2)["t"].to_pydict() == {"id": [1, 2]}
 
 
 @pytest.mark.parametrize("change", ["added", "dropped", "replaced"])

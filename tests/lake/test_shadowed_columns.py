@@ -107,7 +107,8 @@ def test_real_writers_agree_with_their_folders(writer, folder_lake, tmp_path):
 def test_a_later_batch_that_differs_fails_its_iteration(first, second, readers, tmp_path):
     found = partition(7, first, "1") | partition(7, first, "2") | partition(7, second, "3")
     found |= {f"{n}/_SUCCESS": "" for n in (1, 2, 3)}
-    workflow = write(tmp_path, found, "SELECT x FROM t", {"path": "{iteration}/"}, loop={"iterations": 3})
+    options = {"path": "{iteration}/", "columns": {"x": "BIGINT"} if isinstance(first, str) else {}}
+    workflow = write(tmp_path, found, "SELECT x FROM t", options, loop={"iterations": 3})
     status = readers.wait_for_phase(readers.submit(*workflow), "failed")
     assert status["saved_version"] == 2 and REFUSAL in status["reason"]
 

@@ -17,7 +17,8 @@ pub fn additions_to_input(workflow: &str, input: &str, keys: &[(&str, String)]) 
     let written = |(key, value): &(&str, String)| format!("{key}: {value}");
     if let Shape::Scalar = entry.shape {
         let options = Vec::from_iter(keys.iter().map(written)).join(", ");
-        let new = format!("{{path: '{}', {options}}}", entry.text.value.trim().replace('\'', "''"));
+        let path = entry.text.value.trim().replace('\\', r"\\").replace('"', "\\\"");
+        let new = format!("{{path: \"{path}\", {options}}}");
         return (gap.trim() == ":").then(|| vec![edit(source, entry.bytes.start, &source[entry.bytes.clone()], new)]);
     }
     let (mut edits, mut new_keys) = (Vec::new(), Vec::new());

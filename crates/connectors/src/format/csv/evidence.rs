@@ -254,9 +254,16 @@ impl Evidence {
         };
         let formats = self.formats.as_deref();
         let is_stuck = data_type == DataType::Utf8 || formats == Some(&[]) || self.signs.is_mixed();
-        // Several words that outnumber the values are labels, as `f` and `r` are beside `4`.
-        let may_be_nulls =
-            |texts: &Vec<_>| declared.is_some() || texts.len() < 2 || self.others.all < self.numbers + self.dates;
+        // `V70` is a code, and several words that outnumber the values are labels, as `f` and `r` are beside `4`.
+        let is_code = |text: &String| {
+            text.starts_with(char::is_alphanumeric)
+                && text.contains(char::is_numeric)
+                && text.contains(char::is_alphabetic)
+        };
+        let may_be_nulls = |texts: &Vec<String>| {
+            !texts.iter().any(is_code)
+                && (declared.is_some() || texts.len() < 2 || self.others.all < self.numbers + self.dates)
+        };
         let Some(nulls) = self.others.all_texts().filter(|texts| !is_stuck && may_be_nulls(texts)) else {
             return as_text();
         };
