@@ -142,3 +142,17 @@ def test_a_fork_that_reads_more_is_refused_until_its_file_adds_the_lines(is_stre
     paste(workflow, refused.stderr)
     fork = cluster.command("fork", run, "--at", 1, "--file", workflow).stdout.strip()
     assert rows_of(cluster, fork)[-1] == (100,)
+
+
+def test_a_run_stores_no_cell_of_an_unread_column_so_a_fork_looks_at_the_file_again(cluster, tmp_path):
+    def written(column):
+        found = {"t.csv": "id,paid\n1,900\n2,#N/A\n3,1000\n"}
+        return write(tmp_path, found, f"SELECT max({column}) AS n FROM t", loop={"iterations": 2})
+
+    rows_of(cluster, run := cluster.submit(*written("id")))
+    workflow, _ = written("length(CAST(paid AS VARCHAR))::BIGINT")
+    fork = "fork", run, "--at", 1, "--file", workflow
+    said = cluster.command(*fork, check=False).stderr
+    assert "`paid`" in said and "--refresh" in said and "#N/A" not in said
+    paste(workflow, cluster.command(*fork, "--refresh", "t", check=False).stderr)
+    assert rows_of(cluster, cluster.command(*fork, "--refresh", "t").stdout.strip())[-1] == (4,)

@@ -45,6 +45,7 @@ impl ColumnMapping {
         match field.data_type() {
             DataType::Null => Objection {
                 ground: Ground::Ambiguous,
+                quotes_cells: false,
                 message: format!("{message}: `{path}` has no value in it"),
                 remedy: Remedy {
                     otherwise: Some(format!(
@@ -56,7 +57,7 @@ impl ColumnMapping {
             },
             own => {
                 let remedy = Remedy { date_format, ..Remedy::declaring(name, own.clone()) };
-                Objection { ground: Ground::Undeclared, message, remedy }
+                Objection { ground: Ground::Undeclared, message, remedy, quotes_cells: false }
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Why a column of an input cannot be read. That refuses a workflow which reads the column, and no other.
 
+use std::hash::{Hash, Hasher};
+
 use arrow::datatypes::{DataType, TimeUnit};
 use baton_types::{CsvOptions, DeclaredColumn};
 use serde::{Deserialize, Serialize};
@@ -8,13 +10,22 @@ use serde_json::json;
 use crate::InputSpec;
 
 /// One reason not to read a column.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Objection {
     /// Of which kind it is.
     pub ground: Ground,
     /// What is wrong, with the file, and the cell and its line if there is one.
     pub message: String,
     pub(crate) remedy: Remedy,
+    /// Whether those have values of rows.
+    pub(crate) quotes_cells: bool,
+}
+
+/// Fingerprints depend neither on which cell it quotes, nor on whether it still does.
+impl Hash for Objection {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.ground.hash(state);
+    }
 }
 
 /// The kinds of objection.
@@ -50,11 +61,21 @@ impl Objection {
     pub(crate) fn missing(file: &str, column: &str) -> Self {
         let otherwise = Some(format!("`{column}` is then NULL in such files"));
         let remedy = Remedy { is_optional: true, otherwise, ..Remedy::default() };
-        Self { ground: Ground::Missing, message: format!("{file} lacks `{column}`"), remedy }
+        Self { ground: Ground::Missing, message: format!("{file} lacks `{column}`"), remedy, quotes_cells: false }
     }
 
     pub(crate) fn unreadable(message: String, remedy: Remedy) -> Self {
-        Self { ground: Ground::Unreadable, message, remedy }
+        Self { ground: Ground::Unreadable, message, remedy, quotes_cells: false }
+    }
+
+    /// Leaves no value of a row in it, as it is to be stored. Only a fork that reads the `column` meets it then.
+    pub(crate) fn forget_cells(&mut self, column: &str) {
+        if std::mem::take(&mut self.quotes_cells) {
+            self.message = format!("`{column}` has cells that are ambiguous, or do not fit its type");
+            let otherwise =
+                Some("With `--refresh` for this input, a fork is told the cell and the lines to paste".into());
+            self.remedy = Remedy { otherwise, ..Remedy::default() };
+        }
     }
 }
 

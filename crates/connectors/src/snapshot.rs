@@ -123,6 +123,13 @@ impl Snapshot {
         self.mapping.objections.contains_key(column)
     }
 
+    /// Takes the values of rows out of its objections.
+    pub fn forget_cells(&mut self) {
+        for (column, objections) in &mut Arc::make_mut(&mut self.mapping).objections {
+            objections.iter_mut().for_each(|objection| objection.forget_cells(column));
+        }
+    }
+
     /// Puts its affinity in the place of its fingerprints.
     pub fn forget_contents(&mut self) {
         (self.lineage, self.fingerprint, self.column_fingerprints) = (self.lineage(), self.affinity, Vec::new());

@@ -213,6 +213,7 @@ impl Definition {
     /// Keeps only those ranges that plans need.
     fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
+        self.inputs.iter_mut().for_each(Snapshot::forget_cells);
     }
 
     /// The key of whatever is made from it.

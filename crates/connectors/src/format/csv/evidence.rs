@@ -48,7 +48,7 @@ impl Subject<'_> {
         let (Cell { place: (file, line), text }, column) = (cell, self.column);
         let line = if *line > 0 { format!(" on line {line}") } else { String::new() };
         let message = format!("`{}` has `{text}` in `{column}`{line}, {problem}", (self.path_of)(*file));
-        Objection { ground, message, remedy }
+        Objection { ground, message, remedy, quotes_cells: true }
     }
 }
 
