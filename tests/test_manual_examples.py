@@ -119,7 +119,7 @@ def test_a_model(cluster, tmp_path):
 
 
 def test_the_options_of_a_csv_file(cluster, tmp_path):
-    export = "Übersicht\nMärz\ndiagnosis;paid;day\n250.10;1,50;31.03.2026\nÄ;#N/A;01.04.2026\n".encode("cp1252")
+    export = "Übersicht\nMärz\ndiagnosis;paid;day\n250.10;1,50;31.03.2026\nÄ;#N/A;01.04.2026\nSumme\n".encode("cp1252")
     query = "SELECT concat_ws(' ', diagnosis, paid, day) AS line FROM export"
     found = rows(cluster, *write(tmp_path, {"export.csv": export}, query, inputs=fragment("inputs", "export:")))
     assert found == [("250.10 1.50 2026-03-31",), ("Ä 2026-04-01",)]

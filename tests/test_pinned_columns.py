@@ -33,8 +33,8 @@ class Desk:
     def run(self, query, **parts):
         return self.finished(self.cluster.submit(self.workflow(query, **parts), self.data))
 
-    def fork(self, run, version, query):
-        forked = self.cluster.command("fork", run, "--at", version, "--file", self.workflow(query))
+    def fork(self, run, version, query, **parts):
+        forked = self.cluster.command("fork", run, "--at", version, "--file", self.workflow(query, **parts))
         return self.finished(forked.stdout.strip())
 
     def finished(self, run):
@@ -82,9 +82,10 @@ def test_a_fork_of_a_fork_pins_the_new_column_in_a_file_that_was_pruned_between(
 def test_a_column_that_a_file_lacks_is_no_reason_to_pin_it_again(desk):
     desk.put("t/0.parquet", amounts(0, "paid", "other"))
     desk.put("t/1.parquet", new := amounts(1, "paid", "other", "fees"))
-    parent = desk.run("SELECT sum(paid + fees) AS x FROM t")
+    inputs = {"t": {"path": "t/", "optional": ["fees"]}}
+    parent = desk.run("SELECT sum(paid + fees) AS x FROM t", inputs=inputs)
     (desk.data / "t/0.parquet").touch()
-    fork = desk.fork(parent, 1, "SELECT sum(fees) AS x FROM t WHERE paid > 7")
+    fork = desk.fork(parent, 1, "SELECT sum(fees) AS x FROM t WHERE paid > 7", inputs=inputs)
     assert desk.answer(fork) == (new["fees"][new["paid"] > 7].sum(),)
 
 
