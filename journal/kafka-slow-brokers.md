@@ -2,15 +2,15 @@
 
 ## The problem
 
-A reader gave up after 15 s without a record. That ended the epoch, and the next fetched the whole batch again, so a batch that was slow once never ended. These are single runs of b5b3acb8, with three workers and a real broker:
+A reader gave up after 15 s without a record. That ended the epoch, and the next fetched the whole batch again, so a batch that was slow once never ended. These are single runs, with three workers and a real broker. The new build was barely optimized, and its host very busy:
 
-| one batch | limit | outcome |
-| --- | --- | --- |
-| 24 MB in 1 partition | a quota of 512 KiB/s | read in 110 s |
-| 24 MB in 8 partitions | the same | not read in 170 s, and five epochs |
-| 12 MB in 8 partitions | a link of 512 KiB/s | not read in 150 s, and five epochs |
+| one batch | limit | b5b3acb8 | with the probe below |
+| --- | --- | --- | --- |
+| 24 MB in 1 partition | a quota of 512 KiB/s | read in 110 s | 113 s, in one epoch |
+| 24 MB in 8 partitions | the same | not read in 170 s, and five epochs | 138 s, in one epoch; 12 s of it are the submission, which reads each partition's start |
+| 12 MB in 8 partitions | a link of 512 KiB/s | not read in 150 s, and five epochs | 57 s, in one epoch |
 
-Under a quota, the readers share one allowance, and a broker answers those that are over it with no records. On the slow link, a fetch of 8 MiB takes longer than the 5 s that a request had.
+Each record is fetched twice, so the limits alone take 94 s, 94 s and 47 s. Under a quota, the readers share one allowance, and a broker answers those that are over it with no records. On the slow link, a fetch of 8 MiB takes longer than the 5 s that a request had.
 
 ## The options
 
@@ -27,4 +27,6 @@ A fetch now has 20 s, and at most 4 MiB. The short timeout was what found a froz
 ## A wrong protocol
 
 A broker that expects TLS or a login just hangs up. In eight of the nine wrong pairs of listener and `security.protocol` that were tried, librdkafka's error codes were those of a broker that is down.
-Its log does, so `kafka/listener.rs` looks for its hints. They count only for a client that has had no answer 2 s later, as a broker that dies hangs up too.
+Its log tells them apart, so `kafka/listener.rs` looks there. The first draft looked for the hints about `security.protocol` that are in librdkafka's source. But 2.16 never adds them to a closed connection's message,
+so four of five cases still waited for 120 s. Now the sign is `Disconnected`, by which the library itself knows such an end.
+It counts only for a client that has had no answer 2 s later, as a broker that dies hangs up too. So does a proxy in front of brokers that are down, and the message allows for that.

@@ -13,6 +13,8 @@ use rdkafka::error::RDKafkaErrorCode as Code;
 
 use super::{connection::Client, native::Probe, retries::PATIENCE};
 
+/// It is soon, as a reader learns by it that its leader has been replaced.
+const FIRST_PROBE: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Watches over the wait for one partition's records.
@@ -21,13 +23,13 @@ pub(super) struct Silence {
     /// That of the last check.
     position: Option<i64>,
     heard_at: Instant,
-    asked_at: Instant,
+    probe_at: Instant,
 }
 
 impl Silence {
     pub fn new(client: &Arc<Client>, partition: usize) -> Result<Self, Code> {
         let now = Instant::now();
-        Ok(Self { probe: Probe::new(client, partition)?, position: None, heard_at: now, asked_at: now })
+        Ok(Self { probe: Probe::new(client, partition)?, position: None, heard_at: now, probe_at: now })
     }
 
     /// For a reader that is at `position`, and waits for the offsets before `end`. It fails once the reader has long stood
@@ -36,12 +38,12 @@ impl Silence {
         Supervisor::checkpoint();
         let now = Instant::now();
         if self.position.replace(position) != Some(position) {
-            (self.heard_at, self.asked_at) = (now, now);
-        } else if now - self.asked_at >= PROBE_INTERVAL {
+            (self.heard_at, self.probe_at) = (now, now + FIRST_PROBE);
+        } else if now >= self.probe_at {
             if self.probe.greatest_end() >= Some(end) {
                 self.heard_at = now;
             }
-            self.asked_at = now;
+            self.probe_at = now + PROBE_INTERVAL;
             self.probe.ask()?;
         }
         if now - self.heard_at > PATIENCE { Err(Code::OperationTimedOut) } else { Ok(()) }
