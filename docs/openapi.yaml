@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Baton
-  version: "5"
+  version: "6"
   description: |
     Every worker serves all of this, so a client may ask any of them. Only after the status 503 is it worth asking
     again, there or elsewhere, and every request is safe to repeat. Give a submission or an order the parameters `orders` and

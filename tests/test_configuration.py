@@ -17,8 +17,10 @@ def test_the_page_is_what_the_binary_prints():
 def test_no_other_code_reads_the_environment():
     sources = [file for file in ROOT.glob("crates/*/src/**/*.rs") if "tests" not in (file.stem, file.parent.name)]
     readers = {str(file.relative_to(ROOT)) for file in sources if re.search(r"env::vars?(_os)?\b", file.read_text())}
-    # The launcher hands its PATH on to etcd.
-    assert readers == {"crates/cli/src/config.rs", "crates/catalog/src/launcher/process.rs"}
+    # The launcher hands its PATH on to etcd, and S3 has AWS's own variables.
+    others = {"crates/catalog/src/launcher/process.rs", "crates/connectors/src/store/s3/settings.rs"}
+    assert readers == {"crates/cli/src/config.rs", *others}
+    assert not any('"BATON_' in (ROOT / file).read_text() for file in others)
 
 
 @pytest.mark.parametrize(

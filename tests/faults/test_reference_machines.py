@@ -48,7 +48,8 @@ def test_a_label_that_no_machine_has_stays_in_the_total(tmp_path):
 
 def test_a_batch_with_the_right_names_and_sizes_but_other_bytes_is_outvoted(tmp_path):
     workflow, data, stale = write_stream(tmp_path), tmp_path / "run/data", tmp_path / "stale"
-    workflow.write_text(workflow.read_text().replace("count(*)", "sum(n)"))
+    declared = workflow.read_text().replace('"days/{iteration}/"', '{path: "days/{iteration}/", columns: {n: BIGINT}}')
+    workflow.write_text(declared.replace("count(*)", "sum(n)"))
     for store in (data, stale):
         write_batch(store, 1)
     write_batch(stale, 2)

@@ -5,12 +5,13 @@
 
 use std::{
     collections::HashSet,
-    hash::{DefaultHasher, Hash, Hasher},
+    hash::{Hash, Hasher},
     ops::ControlFlow,
     sync::{Arc, Mutex},
 };
 
 use arrow::datatypes::DataType;
+use baton_protocol::Digest;
 use datafusion_common::{
     DFSchema, Result, ScalarValue, internal_err,
     tree_node::{TreeNode, TreeNodeRecursion},
@@ -124,12 +125,12 @@ impl Repeats {
 pub struct Slashes {
     marks: Vec<Slash>,
     /// For each that has been planned, its position in `marks` and the key of its quotient.
-    planned: Mutex<Vec<(usize, u64)>>,
+    planned: Mutex<Vec<(usize, Digest)>>,
     of_integers: Arc<OfIntegers>,
 }
 
 /// The keys of the quotients of integers.
-type OfIntegers = Mutex<HashSet<u64>>;
+type OfIntegers = Mutex<HashSet<Digest>>;
 
 impl Slashes {
     /// Makes `syntax` fit for the planner, which must ask the result first about each operator.
@@ -149,7 +150,7 @@ impl Slashes {
     /// Those that divide integers, once the types have been chosen.
     pub(super) fn of_integers(&self) -> Vec<Slash> {
         let (planned, of_integers) = (self.planned.lock().unwrap(), self.of_integers.lock().unwrap());
-        let slash = |&(at, key): &(usize, u64)| of_integers.contains(&key).then(|| self.marks[at].clone());
+        let slash = |&(at, key): &(usize, Digest)| of_integers.contains(&key).then(|| self.marks[at].clone());
         let mut slashes = Vec::from_iter(planned.iter().filter_map(slash));
         slashes.sort();
         slashes.dedup();
@@ -178,24 +179,23 @@ impl ExprPlanner for Slashes {
 
 /// A quotient that is written twice must stay the same expression, as a key of a `GROUP BY` shows. The plan then has
 /// only one of the two, which answers for both.
-fn key_of(sides: [&Expr; 2], schema: &DFSchema) -> Result<u64> {
-    let mut hasher = DefaultHasher::new();
-    sides.hash(&mut hasher);
+fn key_of(sides: [&Expr; 2], schema: &DFSchema) -> Result<Digest> {
+    let mut types = Vec::new();
     for side in sides {
         side.apply(|part| {
             if let Expr::Column(_) = part {
-                part.get_type(schema).ok().hash(&mut hasher);
+                types.push(part.get_type(schema).ok());
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
     }
-    Ok(hasher.finish())
+    Ok(Digest::of_value((sides, types)))
 }
 
 /// Gives its argument.
 #[derive(Clone, Debug)]
 pub struct Divisor {
-    key: u64,
+    key: Digest,
     of_integers: Arc<OfIntegers>,
     signature: Signature,
 }

@@ -3,7 +3,7 @@ inputs:
   batch: "days/{iteration}/"
 loop: {iterations: 2}
 steps:
-  s: SELECT count(*) AS n FROM batch
+  s: SELECT count(x) AS n FROM batch
 sinks: {o: {from: s}}
 ---
 make: schemas.repeated_name
