@@ -47,6 +47,8 @@ def test_metrics_and_logs_follow_a_run_through_a_pause(tmp_path):
         documented = set(re.findall(r"`((?:baton|process)_\w+)", table))
         # Only a run that reads a topic has this one, so tests/kafka demands it.
         documented.remove("baton_run_lag_seconds")
+        # Likewise for a run that delivers, and test_delivery_waits.py.
+        documented.remove("baton_delivery_lag_versions")
         assert {name for name, *_ in own[0] | fleet} == documented
 
         cluster.up()

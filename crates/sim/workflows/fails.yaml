@@ -1,7 +1,7 @@
 # Iteration 11 divides by zero, while 12 to 14 are in flight too. Exactly ten versions are saved.
 name: fails
 inputs:
-  today: days/{iteration}/
+  today: {path: "days/{iteration}/", columns: {region: BIGINT, amount: BIGINT}}
 loop: {iterations: 30, in_flight: 4}
 state:
   clock:
