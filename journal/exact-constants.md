@@ -34,6 +34,9 @@ In `logistic`, `explain` differs in one constant of a `next`.
 The random workflows found one more answer that moved: `CAST(0.5 AS BIGINT)` is 1, as a decimal's half goes away from zero, and a float's would give 0. Both peers agree.
 The oracles still read a constant as a float, since DuckDB would make a decimal of the column. So exactness is checked by `tests/test_numbers.py` and against the peers.
 
+**A wrong guess:** that a decimal always has room. `n * 1e-13 * 1e-13` was rounded at 24 places, to 0, as a reader of the code noticed. Such a product is now one of floats.
+Reading every exponent as a float, as DuckDB does, would have missed `0.0000000000001`, and made a float of `paid * 1e-2`, which was a decimal. PostgreSQL reads it as exact too.
+
 The cost in speed was not measured.
 
 **Left.** An integer over 2^53 times such a constant as 0.5 is rounded before the product, if the result is selected. The other aggregates take floats.

@@ -139,6 +139,18 @@ def test_a_constant_is_exact_until_it_meets_a_float(cluster, tmp_path):
     assert_values(cluster, tmp_path, wanted)
 
 
+def test_a_product_that_no_decimal_holds_is_one_of_floats(cluster, tmp_path):
+    wanted = {
+        "n * 1e-13 * 1e-13": [it * 1e-13 for it in (1e-11, 7e-13, -7e-13)],
+        "n * 0.0000000000001 * 0.0000000000001 > 0": [True, True, False],
+        "(n * 1e-9) * (n * 1e-9) * abs(n * 1e-9) * 1e-9 > 0": [True] * 3,
+        "sum(id * 1e-13) OVER () * 1e-13 > 0": [True] * 3,
+        "money * (1e-13 * 1e-13) > 0": [True, True, False],
+        "n * 1e19 * 1e19 > 0": [True, True, False],
+    }
+    assert_values(cluster, tmp_path, wanted)
+
+
 def test_a_parameter_is_exact_also_in_a_rule(cluster, tmp_path):
     rules = "SELECT * FROM (VALUES (1, 'n * $rate >= 115', 1), (2, 'n * 1.15 = 115', 2)) r(rule_id, predicate, weight)"
     sql = "SELECT n * $rate, rule_score(rules) FROM t WHERE id = 1"

@@ -17,7 +17,7 @@ use crate::types::QUOTIENT_PLACES;
 /// Arrow gives a quotient so many more places than its dividend has.
 const ADDED_PLACES: i8 = 4;
 /// This leaves a product 14 digits before its point. That of two quotients would have 2.
-const MOST_PRODUCT_PLACES: i8 = 24;
+pub const MOST_PRODUCT_PLACES: i8 = 24;
 const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
 
 /// Casts the operands, and gives the type that the result must be cast to, if any.

@@ -18,7 +18,7 @@ use datafusion_functions::core::coalesce;
 
 use super::{
     arithmetic,
-    fractions::{as_decimal, exact_part, make_fractions_exact, settle},
+    fractions::{as_decimal, exact_part, make_fractions_exact, outgrow_decimals, settle},
     items::Items,
     meeting::{Meeting, meet, meet_in_queries, narrow_constants},
     operand::{Operand, Origin, item_type, written_decimal},
@@ -117,6 +117,7 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
             Items::of(&query.subquery, 0)?.are_fractions.then_some(Origin::Fractions)
         }
         Expr::BinaryExpr(it) if it.op == Operator::Divide && data_type.is_floating() => None,
+        Expr::BinaryExpr(it) if it.op == Operator::Multiply && outgrow_decimals(&operands, schema) => None,
         _ => origin(&data_type, terms.iter().map(|&place| &operands[place])),
     };
     for (place, operand) in operands.iter_mut().enumerate() {

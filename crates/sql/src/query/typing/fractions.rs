@@ -6,11 +6,12 @@
 use arrow::datatypes::DataType;
 use datafusion_common::{
     DFSchema, Result, ScalarValue,
-    tree_node::{Transformed, TreeNode},
+    tree_node::{Transformed, TreeNode, TreeNodeRecursion},
 };
-use datafusion_expr::{Cast, Expr, cast, lit};
+use datafusion_expr::{Cast, Expr, ExprSchemable, Operator, cast, lit};
 
 use super::{
+    arithmetic::{MOST_PRODUCT_PLACES, digits},
     expression::{put_together, take_apart, terms, typed},
     items::Items,
     operand::{Operand, Origin, item_type, written_decimal},
@@ -71,6 +72,35 @@ pub fn settle(value: &mut Operand, schema: &DFSchema) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether these are fractions whose product a decimal would have to round, perhaps to 0. They multiply as floats.
+pub fn outgrow_decimals(factors: &[Operand], schema: &DFSchema) -> bool {
+    /// The digits that its constants add to a product: their places, and those before the point but one.
+    fn length(expr: &Expr, schema: &DFSchema) -> i32 {
+        if let Some(exact) = written_decimal(expr) {
+            return digits(&exact.data_type()).map_or(0, |(all, _)| i32::from(all) - 1);
+        }
+        if let Some(exact) = exact_part(expr) {
+            return exact.get_type(schema).ok().and_then(|it| digits(&it)).map_or(0, |(_, places)| places.into());
+        }
+        let lengths = terms_of(expr).map(|term| length(term, schema));
+        match expr {
+            Expr::BinaryExpr(it) if it.op == Operator::Multiply => lengths.sum(),
+            _ => lengths.max().unwrap_or(0),
+        }
+    }
+    factors.iter().all(|it| it.origin == Origin::Fractions)
+        && factors.iter().map(|it| length(&it.expr, schema)).sum::<i32>() > MOST_PRODUCT_PLACES.into()
+}
+
+fn terms_of(expr: &Expr) -> impl Iterator<Item = &Expr> {
+    let mut operands = vec![];
+    _ = expr.apply_children(|operand| {
+        operands.push(operand);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    terms(expr, operands.len()).into_iter().map(move |place| operands[place])
 }
 
 /// Makes a decimal of the argument of a `sum`, if floats would not add up exactly. It says whether it did.
@@ -137,12 +167,7 @@ impl Makeup {
                     Expr::ScalarFunction(call) => is_rounding(call.name()),
                     _ => false,
                 };
-                let mut operands = vec![];
-                _ = part.apply_children(|operand| {
-                    operands.push(operand);
-                    Ok(datafusion_common::tree_node::TreeNodeRecursion::Continue)
-                });
-                open.extend(terms(part, operands.len()).into_iter().map(|place| operands[place]));
+                open.extend(terms_of(part));
             }
         }
         makeup
