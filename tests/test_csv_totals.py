@@ -82,3 +82,13 @@ def test_a_repeated_header_is_an_error_that_names_its_line(again, cluster, tmp_p
     assert "line 4 repeats the header" in refusal(*write(tmp_path / "file", {"t.csv": text}, sql))
     status = cluster.wait_for_phase(cluster.submit(*stream(tmp_path / "stream", ["id,name\n", text], sql)), "failed")
     assert status["saved_version"] == 1 and "line 4 repeats the header" in status["reason"]
+
+
+@pytest.mark.parametrize("count", [3, 200_000])
+@pytest.mark.parametrize("columns", [{}, {"id": "BIGINT"}], ids=["inferred", "declared"])
+def test_the_lines_for_a_label_in_the_last_row_do_not_count_its_total(count, columns, cluster, tmp_path):
+    text = "id,paid\n" + "".join(f"{n},5\n" for n in range(count)) + f"Total,{5 * count}\n"
+    said, got = mended(
+        cluster, *write(tmp_path, {"t.csv": text}, "SELECT count(id), sum(paid) FROM t", {"columns": columns})
+    )
+    assert "`csv: {skip_last: 1}`" in said and got == [(count, 5 * count)]

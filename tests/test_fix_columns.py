@@ -56,11 +56,19 @@ def test_the_columns_are_added_and_all_else_is_kept(layout, cluster, tmp_path):
     assert rows(cluster, workflow, data) == [(3, 1.5), (4, 2.0)]
 
 
-def test_the_order_of_the_first_dates_holds_for_the_later_ones(cluster, tmp_path):
-    batches = ['"Day, local",iso\n1/25/2024,2024-01-25\n', '"Day, local",iso\n2/3/2024,2024-02-03\n']
+@pytest.mark.parametrize("sql", ["SELECT * FROM t", 'SELECT upper("x, y") FROM t'])
+@pytest.mark.parametrize("texts", [("F", "M"), ("T", "Y"), ("25/01/2024", "2/3/2024"), ("1,5", "1,50")])
+def test_what_the_release_before_read_as_text_stays_text(texts, sql, cluster, tmp_path):
+    workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", sql, [f'"x, y"\n"{it}"\n' for it in texts])
+    assert fix(workflow, data).returncode == 0
+    assert rows(cluster, workflow, data) == [(it,) for it in texts]
+
+
+def test_and_all_else_keeps_its_type(cluster, tmp_path):
+    batches = ["a;b;c\ntrue;2024-01-25;1,5\n"] * 2
     workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT * FROM t", batches)
     assert fix(workflow, data).returncode == 0
-    assert rows(cluster, workflow, data) == [(date(2024, 1, 25),) * 2, (date(2024, 2, 3),) * 2]
+    assert rows(cluster, workflow, data) == [(True, date(2024, 1, 25), 1.5)] * 2
 
 
 def test_a_refreshed_file_gets_them_too(tmp_path):

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 
 use crate::{
     ColumnMapping, File, InputSpec, Snapshot,
@@ -38,7 +38,7 @@ impl ColumnMapping {
         }
     }
 
-    fn undeclared(&self, path: &str, field: &FieldRef) -> Objection {
+    pub(crate) fn undeclared(&self, path: &str, field: &Field) -> Objection {
         let name = field.name();
         let message = format!("`{name}` is not declared, and the CSV files to come could give it another type");
         let date_format = self.date_formats.get(name).cloned();
@@ -56,7 +56,8 @@ impl ColumnMapping {
                 },
             },
             own => {
-                let remedy = Remedy { date_format, ..Remedy::declaring(name, own.clone()) };
+                let remedy =
+                    Remedy { was_text: date_format.is_some(), date_format, ..Remedy::declaring(name, own.clone()) };
                 Objection { ground: Ground::Undeclared, message, remedy, quotes_cells: false }
             }
         }

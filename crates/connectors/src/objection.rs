@@ -52,6 +52,9 @@ pub(crate) struct Remedy {
     pub nulls: Vec<String>,
     /// To take the place of a header, which is on this line.
     pub names: Option<(Vec<String>, u64)>,
+    pub skip_last: Option<u64>,
+    /// Whether the release before read the column as text, which `check --fix` must keep.
+    pub was_text: bool,
     /// Another reading that the user may have meant, as a sentence.
     pub otherwise: Option<String>,
 }
@@ -66,6 +69,11 @@ impl Objection {
 
     pub(crate) fn unreadable(message: String, remedy: Remedy) -> Self {
         Self { ground: Ground::Unreadable, message, remedy, quotes_cells: false }
+    }
+
+    /// With the remedy that keeps the answer of the release before, if that read the `column` as text.
+    pub fn keeping_text(&self, column: &str) -> Option<Self> {
+        self.remedy.was_text.then(|| Self { remedy: Remedy::declaring(column, DataType::Utf8), ..self.clone() })
     }
 
     /// Leaves no value of a row in it, as it is to be stored. Only a fork that reads the `column` meets it then.
@@ -94,6 +102,7 @@ impl Remedy {
             csv.date_format = csv.date_format.take().or(self.date_format.clone());
             csv.nulls.extend(Vec::from_iter(self.nulls.iter().filter(|it| !csv.nulls.contains(it)).cloned()));
         }
+        csv.skip_last = self.skip_last.unwrap_or(csv.skip_last);
         if let Some((names, line)) = &self.names {
             (csv.names, csv.skip) = (names.clone(), *line);
         }
@@ -140,7 +149,9 @@ pub fn advice(spec: &InputSpec, objections: &[(&str, &Objection)]) -> String {
         _ => remedy.otherwise.clone(),
     };
     let others = objections.iter().filter_map(otherwise).take(3);
-    Vec::from_iter([first].into_iter().chain(others)).join(". ")
+    let has_nulls = objections.iter().any(|(_, it)| !it.remedy.nulls.is_empty());
+    let reach = has_nulls.then(|| "`nulls` holds for every column, also for those with text".into());
+    Vec::from_iter([first].into_iter().chain(reach).chain(others)).join(". ")
 }
 
 /// An input's `csv`, in YAML.

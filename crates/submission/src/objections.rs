@@ -43,7 +43,10 @@ pub(crate) fn likely_causes(workflow: &str, paths: &[InputPath], inputs: &[Snaps
         let named = Vec::from_iter(
             objections(input).filter(|(_, column, _)| is_named(column)).map(|(_, column, it)| (column, it)),
         );
-        named.iter().any(|(_, it)| is_untyped(it)).then(|| diagnostic((path, named)))?
+        let were_text = Vec::from_iter(named.iter().filter(|(column, it)| it.keeping_text(column).is_some()).copied());
+        let mend = declarations(workflow, path, &were_text);
+        let is_cause = !were_text.is_empty() || named.iter().any(|(_, it)| is_untyped(it));
+        is_cause.then(|| Some(Diagnostic { mend, ..diagnostic((path, named))? }))?
     };
     paths.iter().zip(inputs).filter_map(of_input).collect()
 }
@@ -90,12 +93,19 @@ fn diagnostic((input, mut met): (&InputPath, Vec<(&str, &Objection)>)) -> Option
     (!told.is_empty()).then_some(Diagnostic { mend: None, line: *line, column: *column, cause, hint })
 }
 
-/// Declares the types that a fixed input would get. Every other objection takes a decision.
+/// Declares the types that the release before gave. Every other objection takes a decision.
 fn declarations(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -> Option<Mend> {
-    let undeclared = Vec::from_iter(met.iter().filter(|(_, it)| it.ground == Ground::Undeclared).copied());
+    let undeclared = met.iter().filter(|(_, it)| it.ground == Ground::Undeclared);
+    let kept =
+        Vec::from_iter(undeclared.map(|&(column, it)| (column, it.keeping_text(column).unwrap_or_else(|| it.clone()))));
+    let undeclared = Vec::from_iter(kept.iter().map(|(column, it)| (*column, it)));
     let keys = baton_connectors::mended_keys(&input.spec, &undeclared);
     let lines = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
-    let note = format!("wrote {lines} for `{}`, as its files are now. Later files must fit those types", input.name);
+    let note = format!(
+        "wrote {lines} for `{}`, as its files are now. Later files must fit those types. \
+         A declared number also takes `007`, so make codes VARCHAR",
+        input.name
+    );
     (!keys.is_empty())
         .then(|| Some(Mend { edits: baton_sql::additions_to_input(workflow, &input.name, &keys)?, note }))?
 }

@@ -1,6 +1,6 @@
 //! What the cells of a CSV column show: the type that all of them fit, or that they could be read in more than one way.
 
-use std::net::Ipv4Addr;
+use std::{borrow::Cow, net::Ipv4Addr};
 
 use arrow::datatypes::DataType;
 
@@ -62,6 +62,8 @@ pub(super) struct Evidence {
     dates: u64,
     others: Tally,
     has_leading_zero: bool,
+    /// See [`Remedy::was_text`].
+    pub was_text: bool,
     /// Whether a number is also a day of our time, by a `date_format` such as `%Y%m%d`.
     has_likely_date: bool,
     /// Whether a date is in the input's `date_format`.
@@ -96,6 +98,7 @@ impl Evidence {
                 self.declarable.intersect(fitting);
                 self.signs.observe(text, notation.decimals, place);
                 self.numbers += 1;
+                self.was_text |= notation.is_between_commas && matches!(number, Cow::Owned(_));
                 if !self.scales.observe(&number) || (text.len() > number.len() && text.parse::<Ipv4Addr>().is_ok()) {
                     // `12E3` is also a code, and `192.168.100.200` an address.
                     fitting = Candidates::NONE;
@@ -106,7 +109,11 @@ impl Evidence {
                 self.declarable.intersect(fitting);
                 self.dates += 1;
             }
-            _ if !fitting.is_empty() || !may_be_value(text) => self.count_other(text, place),
+            _ if !fitting.is_empty() || !may_be_value(text) => {
+                // Such as `t` and `f`.
+                self.was_text |= text.len() == 1;
+                self.count_other(text, place);
+            }
             _ => fitting = self.count_odd(text, notation, place),
         }
         let before = self.types;
@@ -172,6 +179,7 @@ impl Evidence {
         self.dates += later.dates;
         self.others.merge(later.others);
         self.has_leading_zero |= later.has_leading_zero;
+        self.was_text |= later.was_text;
         self.has_likely_date |= later.has_likely_date;
         self.has_given_format |= later.has_given_format;
         match (&mut self.formats, later.formats) {
@@ -185,6 +193,11 @@ impl Evidence {
         let at_odds = later.first.clone().filter(|_| self.types.data_type() == DataType::Utf8);
         self.last_straw = self.last_straw.take().or(later.last_straw).or(at_odds);
         self.first = self.first.take().or(later.first);
+    }
+
+    /// The first cell that is no number or date, unless such cells are the rule.
+    pub fn first_odd(&self) -> Option<&Cell> {
+        self.other.as_ref().filter(|_| !self.is_plain_text())
     }
 
     /// Whether most of its cells are numbers.

@@ -14,12 +14,14 @@ pub(super) struct Notation {
     nulls: Vec<String>,
     /// Whether a space follows each delimiter.
     is_padded: bool,
+    /// Whether commas divide the fields, and no `decimal` is given.
+    pub is_between_commas: bool,
 }
 
 impl Notation {
     pub fn new(options: &CsvOptions, decimals: Decimals, is_padded: bool) -> Self {
         let dates = options.date_format.as_deref().map(DateFormat::new);
-        Self { decimals, dates, nulls: options.nulls.clone(), is_padded }
+        Self { decimals, dates, nulls: options.nulls.clone(), is_padded, is_between_commas: false }
     }
 
     pub fn without_file(options: &CsvOptions) -> Self {

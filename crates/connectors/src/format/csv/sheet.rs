@@ -55,7 +55,8 @@ impl Sheet {
             header = records.fields()?.map(Into::into).collect();
         }
         let is_padded = header.len() > 1 && header[1..].iter().all(|name| name.starts_with(' '));
-        let notation = Notation::new(options, decimals, is_padded);
+        let mut notation = Notation::new(options, decimals, is_padded);
+        notation.is_between_commas = delimiter == b',' && options.decimal.is_none();
         let header = Vec::from_iter(header.iter().map(|name| notation.unpadded(name).trim().to_owned()));
 
         let mut first_row = Records::new(records.text.sample(), delimiter);

@@ -23,7 +23,8 @@ use crate::{
     error::Result,
     file::Layout,
     format::{Opener, columns::Union},
-    objection::{Ground, Objection, Remedy},
+    objection::{Ground, Objection, Remedy, scalar},
+    snapshot::ITERATION,
     source::Survey,
 };
 
@@ -44,6 +45,8 @@ struct Block {
     /// Likewise. A guess counts them from 0.
     lines: Range<u64>,
     rows: u64,
+    /// The line of the last.
+    last_line: u64,
     columns: Vec<Seen>,
 }
 
@@ -82,6 +85,7 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
     let blocks: Vec<(usize, Range<u64>)> = files.iter().enumerate().flat_map(of_file).collect();
     let (mut union, mut columns) = (Union::default(), Vec::<(String, Seen)>::new());
     let (mut positions, mut of_file, mut rows, mut reached, mut line) = (Vec::new(), Vec::<Seen>::new(), 0, 0, 0);
+    let mut last_lines = vec![0; files.len()];
     for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
         let guesses = opener.map(blocks, 2, |(index, range)| {
             let start = if range.start == 0 { Start::Top } else { Start::FirstLineFrom(range.start) };
@@ -103,6 +107,9 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
             }
             of_file.resize_with(block.columns.len(), Seen::default);
             let uncounted = line - block.lines.start;
+            if block.rows > 0 {
+                last_lines[*index] = block.last_line + uncounted;
+            }
             of_file.iter_mut().zip(block.columns).for_each(|(known, later)| known.merge(later, uncounted));
             if range.end == u64::MAX {
                 let (signs, mut of_file) = (signs_of(of_file.iter()), std::mem::take(&mut of_file));
@@ -120,7 +127,7 @@ pub(super) fn survey(opener: &Opener, spec: &InputSpec, files: &mut [File]) -> R
         }
     }
     let mut survey = Survey { mapping: union.mapping, ..Survey::new(Schema::empty(), rows) };
-    settle(&mut survey, &columns, opener, spec, files)?;
+    settle(&mut survey, &columns, opener, spec, files, &last_lines)?;
     Ok(survey)
 }
 
@@ -135,10 +142,11 @@ fn settle(
     opener: &Opener,
     spec: &InputSpec,
     files: &[File],
+    last_lines: &[u64],
 ) -> Result<()> {
     let (signs, path_of) = (signs_of(columns.iter().map(|(_, seen)| seen)), |file: usize| files[file].path.clone());
     let (mut fields, mut searches) = (Vec::new(), Vec::new());
-    for (name, Seen { evidence, first_misfit }) in columns {
+    for (at, (name, Seen { evidence, first_misfit })) in columns.iter().enumerate() {
         let subject = Subject { column: name, path_of: &path_of };
         let data_type = match (spec.declared(name), first_misfit) {
             (Some(declared), Some(cell)) => Err(evidence.misfit(subject, declared, cell, &signs)),
@@ -147,10 +155,23 @@ fn settle(
             }
             (None, _) => evidence.data_type(subject, &signs).map_err(|objection| *objection),
         };
-        let data_type = data_type.map_err(|objection| survey.mapping.object(name, objection)).unwrap_or(DataType::Utf8);
+        let data_type = data_type.unwrap_or_else(|mut objection| {
+            if evidence.first_odd().is_some_and(|Cell { place: (file, line), .. }| last_lines[*file] == *line) {
+                offer_skip_last(&mut objection.remedy, name, at == 0 && columns.len() > 1, spec.csv.skip_last + 1);
+            }
+            survey.mapping.object(name, objection);
+            DataType::Utf8
+        });
         if spec.declared(name).is_none() {
             let format = evidence.date_format().filter(|_| data_type.is_temporal());
             survey.mapping.date_formats.extend(format.map(|format| (name.clone(), format.into())));
+            let has_later_files = spec.is_refreshed || spec.path.contains(ITERATION);
+            if has_later_files && evidence.was_text && data_type != DataType::Utf8 {
+                let mut objection =
+                    survey.mapping.undeclared(&files[0].path, &Field::new(name, data_type.clone(), true));
+                objection.remedy.was_text = true;
+                survey.mapping.object(name, objection);
+            }
             if data_type.is_floating() && evidence.scales.allow_twins() {
                 searches.push((name.clone(), Twins::default()));
             }
@@ -170,6 +191,17 @@ fn settle(
     }
     survey.schema = Schema::new(fields);
     Ok(())
+}
+
+/// For a text in a file's last row. If it begins that row, as the label of totals does, `nulls` would have them counted.
+fn offer_skip_last(remedy: &mut Remedy, column: &str, is_label: bool, lines: u64) {
+    if is_label {
+        let otherwise = Some(format!("That leaves out the last line. If it is a row, `{}: VARCHAR`", scalar(column)));
+        *remedy = Remedy { skip_last: Some(lines), otherwise, ..Remedy::default() };
+    } else {
+        let other = remedy.otherwise.take().map(|other| format!(". {other}")).unwrap_or_default();
+        remedy.otherwise = Some(format!("If that last line is no row, `skip_last: {lines}` instead{other}"));
+    }
 }
 
 /// The objection to a column that is known to be of this type, if its numbers could be read in two ways.
@@ -218,7 +250,9 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
         }
     });
     let (first, first_line, mut rows) = (sheet.records.text.offset(), sheet.records.next_line.unwrap_or(0), 0);
+    let mut last_line = 0;
     while sheet.advance(end)? {
+        last_line = sheet.records.line();
         let (notation, place) = (&sheet.notation, (index, sheet.records.line()));
         for (field, purpose) in sheet.records.fields()?.zip(&mut uses) {
             match purpose {
@@ -239,7 +273,7 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
     }
     let columns = sheet.columns.iter().map(|(_, field)| uses[*field].take().map(|it| it.1).unwrap_or_default());
     let (bytes, lines) = (first..sheet.records.text.offset(), first_line..sheet.records.next_line.unwrap_or(0));
-    Ok(Block { header, bytes, lines, rows, columns: columns.collect() })
+    Ok(Block { header, bytes, lines, rows, last_line, columns: columns.collect() })
 }
 
 /// What is done with the values in one field of each record.
