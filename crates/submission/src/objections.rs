@@ -102,7 +102,7 @@ fn declarations(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -
     let keys = baton_connectors::mended_keys(&input.spec, &undeclared);
     let lines = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
     let note = format!(
-        "wrote {lines} for `{}`, as its files are now. Later files must fit those types. \
+        "wrote {lines} for `{}`, by its first batch or its present files alone. Later ones must fit. \
          A declared number also takes `007`, so make codes VARCHAR",
         input.name
     );
