@@ -33,7 +33,6 @@ input of 1 TiB, and blocks begin to grow at 16 GiB and not at 32.
 | `client`: the notes in an output folder | CRC-32C | It finds damage. Whoever can forge a note could compute any digest of it too. |
 | `columns/hash.rs`, `row_hash.rs`, `operators/keys/bytes.rs` | XXH3, and mixing of integers | They choose a slot or a shard, and keys are then compared. |
 | `columns/eval/dag.rs` | SipHash with a fixed key | The expression is compared too. |
-| `sql/query/slashes.rs` | SipHash with a fixed key | At worst a `/` of floats is refused too, and its mend `//` means the same. |
 | `connectors/split.rs` | SipHash with a fixed key | It chooses where files are cut into splits. A split is then named by its own files, with BLAKE3. |
 | `inputs/digests.rs` | XXH3 | It chooses which worker reads a file. |
 | `optimizer`: names of nodes and keys, random layouts and switches | XXH3 | They choose among the plans of one run, which all give the same answer. |

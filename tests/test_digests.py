@@ -31,8 +31,6 @@ MAY_USE_A_WEAK_HASH = {
     "optimizer/src/layout/traffic.rs",
     "optimizer/src/rewrite/mod.rs",
     "optimizer/src/switches.rs",
-    # A collision refuses a `/` of floats, whose mend `//` means the same.
-    "sql/src/query/slashes.rs",
     # It prints a digest, by which nothing is found.
     "cli/src/commands/digest.rs",
 }
