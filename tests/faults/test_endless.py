@@ -283,7 +283,7 @@ def test_an_input_that_no_longer_fits_pauses_the_run_until_it_does(tmp_path):
     with Cluster(tmp_path / "cluster", 2) as cluster:
         live = Live(cluster, tmp_path)
         live.advance(5)
-        for rate, words in [(0.5, "other types"), ("canary", "`baton check` says why")]:
+        for rate, words in [("canary", "`baton check` says why"), (0.5, "`baton check` says why")]:
             live.set_rates(rate)
             if live.day == 5:
                 live.deliver(with_rates=False)
