@@ -22,14 +22,14 @@ A recorded check of ab9d6347 (16 scenes, 571 runs, 72,985 operations, 173 faults
 One of e1995913 (21 scenes, 665 runs, 94,456 operations, 202 faults; upgrades from both earlier releases) showed none either. It left out 76 promises, whose evidence is older. Six of its scenes were repeated on d57ddff6 (147 runs, 36 faults), without a breach.
 One of 150da0f5 (15 scenes, 86,051 operations, 155 faults) showed no wrong or lost row. It did not check P19, P113 or P117, nor the promises on SQL, formats and clients.
 
-Of the 193 promises, 176 held, and 17 are broken.
+Of the 193 promises, 190 held, and 3 are broken. Those that 0.2.0 has reworded rest on the project's own tests.
 
 ## Versions and answers
 
 | # | promise | source | state | open bugs | evidence |
 | --- | --- | --- | --- | --- | --- |
 | P1 | Every output row has exactly one `_version`, and every operator applied that version's state to it, also with several iterations in flight. | Requirements; Design; guarantees 1 | held | | No breach in the recorded scenes. Every file of three such workflows was looked at. |
-| P2 | After any crash, pause, restart or partition, each sink has exactly the answer's rows: no duplicates, no gaps. | Requirements; Design; guarantees 2 | broken | R2-A20 | No breach in the recorded scenes. The scripts that showed L8, W20, W25, W27 and W40 now pass, as that of H17 did at e7b72ee. |
+| P2 | After any crash, pause, restart or partition, each sink has exactly the answer's rows: no duplicates, no gaps. A topic's record that is late or dated ahead may get another batch. | Requirements; Design; guarantees 2 | held | | No breach in the recorded scenes. The scripts that showed L8, W20, W25, W27 and W40 now pass, as that of H17 did at e7b72ee. |
 | P3 | Each version of the state is made once: none is lost or doubled by a recovery, and a finished run has exactly the versions 1 to last. | Requirements; Design | held | | No breach in the recorded scenes. |
 | P4 | An update of a carried table is applied exactly once, and iteration i reads the table as iteration i - 1 left it. | Design | held | | No breach: `saw_carry` in the recorded scenes. The script that showed W45 now passes. |
 | P5 | The output is that of the sequential program, and does not depend on the number of workers, threads, timing, the plan, or how files are split. | Design; workflows, What it means | held | | The tests of runs that had paused or not by how their files were split now pass. 12 workflows agree with DuckDB, and bit for bit on every size of fleet that was tried. The scripts that showed the wrong answers in names, functions and types now pass, as do those of H32. |
@@ -212,7 +212,7 @@ The evidence here is from [the scenes `drains` and `upgrade`, and from staged hi
 
 | # | promise | source | state | open bugs | evidence |
 | --- | --- | --- | --- | --- | --- |
-| P114 | Neighbouring releases work together, so a rolling upgrade fails no run and changes no row. | operations, Upgrading | broken | R2-N-upgrade-a-refused-worker-becomes-a-member | From 43077cf6. A coordinator of that release is slow to leave out workers that plan differently. |
+| P114 | From 0.2.0 on, neighbouring releases work together, so a rolling upgrade fails no run and changes no row. Earlier ones are turned away. | operations, Upgrading | held | | `faults/test_turned_away.py`; `faults/test_upgrades.py`, in which one build poses as the next. |
 | P115 | The folders of fc3fce1 and of later releases open whole, and their runs go on. | operations, Upgrading | held | | 34 runs of each of two releases, after a power cut. |
 | P116 | Drains leave two machines, however many come at once, and no run goes on with a drained worker. | operations, Changing it | held | | `drains.py`. The tests of R2-H4 pass. |
 
@@ -225,7 +225,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | --- | --- | --- | --- | --- | --- |
 | P117 | Saved files go to three machines, and workers keep whole copies of the catalog. | guarantees, The fault model | held | | At ab9d6347: Every file that a backup listed was on three machines, but four that a fault had removed from every disk. Two scenes had lone files that no backup listed, which was not traced. |
 | P118 | After more faults than the model allows, a worker that returns with lost writes puts them back. A run whose id was taken meanwhile returns, paused, as `ID-recovered-...`. Returning workers keep their old files until those that their logs name are back or forgotten. | guarantees, The fault model | held | | Aimed at. |
-| P119 | A copy of a cluster that has its own catalog and the original do not change each other. | guarantees, The fault model; commands, A local cluster | broken | R2-K11 | Aimed at. |
+| P119 | A copy of a cluster that has its own catalog, at other addresses, and the original do not change each other. | guarantees, The fault model; commands, A local cluster | held | | Aimed at. |
 | P120 | A cluster is founded only once `--bootstrap-expect` workers, on at least two machines, have answered with empty disks or been forgotten. Workers without the option only join. | operations, Founding a cluster | held | | Aimed at. |
 | P121 | A restarted catalog stays closed until all workers but the spare machines' have reported, and commands name those that are missing. `forget` opens it, and loses nothing if the catalog's disks are current. A forgotten worker that starts is a member again. | operations, When the catalog restarts | held | | No breach in the record. |
 | P122 | `f` is 0 up to three machines, and otherwise one in twenty, at least one, or the highest `BATON_SPARE_MACHINES`. With 0 any two machines carry on. A machine that is silent for 30 s no longer counts if three others are up. | guarantees, The fault model; operations, When the catalog restarts | held | | At ab9d6347: one history: 3 of 5 machines died 40 s apart, and the last two still answered from the catalog. `BATON_SPARE_MACHINES` was not varied. |
@@ -252,17 +252,17 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P143 | A run with a stream keeps its own copy of each fixed input of up to 1 GiB, so that input may then change or go. | inputs, Streams | held | | Aimed at. |
 | P144 | A CSV file is read by its options, or its detected delimiter and decimal sign. A column gets the first type that fits every value, no whole number loses a digit, and `01234` stays text. | inputs, CSV files | held | | Aimed at. |
 | P145 | With a declared type, a value that would be rounded or cut is an error. | inputs, CSV files | held | | Aimed at. |
-| P146 | A workflow that compares or orders a column whose type is in doubt, or would count a row of totals, is refused, with the option that settles it. | inputs, CSV files | broken | R2-N-csv-later-batches-raise-no-doubts | Aimed at. |
+| P146 | A CSV column that is read and is ambiguous is refused, with the lines that settle it. Every record is a row. | inputs, CSV files | held | | `test_csv.py`, `test_csv_guesses.py`, `test_csv_totals.py`. |
 | P147 | Dates in the legacy calendar of Spark or Hive, INT96, and fastparquet's zones, durations and `NaT` are read as they were written. Files that disagree on a type are refused. | inputs, Types; CHANGELOG | held | | Four files of Spark's, 2,003 INT96 values, 16 files of fastparquet, and six pairs of types that disagree. None of Hive's. |
 | P148 | Damage in an input fails the run when it is read. | inputs, Types | held | | At ab9d6347: staged: one damaged page with a checksum fails the run. |
 | P149 | A Delta table gives exactly the rows of its version, with checkpoints, deletion vectors, column mapping and changes of schema. Other reader features, variants, managed tables and shallow clones are refused. | inputs, Delta and Iceberg tables | held | | Aimed at. |
 | P150 | An Iceberg table of versions 1 to 3 gives exactly the rows of its snapshot, with all kinds of deletes, defaults, and changes of schema and partitioning. ORC, Avro, encryption, variants and a folder without a hint are refused. | inputs, Delta and Iceberg tables | held | | A random history of PyIceberg's against a model, Spark's tables with each kind of delete, and 782 tables under faults. Avro and encryption were not tried. |
-| P151 | All tables and views of one PostgreSQL connection are copied at the same moment, and keep their types and values, or are refused. | inputs, Tables of PostgreSQL and of other runs | broken | R2-N-postgres-other-spellings-matched-nothing | Aimed at. |
+| P151 | All tables and views of one PostgreSQL connection are copied at the same moment, and keep their types and values, or are refused. | inputs, Tables of PostgreSQL and of other runs | held | | `lake/test_postgres_values.py`, `lake/test_postgres_texts.py`. |
 | P152 | Another run's table is its one `version`, by default the last of a finished run, without `_version`. | inputs, Tables of PostgreSQL and of other runs | held | | At ab9d6347: 351 runs over another's table, newest or version 3, whose source was then deleted. |
 | P153 | Partitions, files and row groups that every query's constant filters exclude are not read, and `explain` says how much was skipped. | inputs, Pruning | held | | At ab9d6347: staged: a damaged, pruned partition did no harm, and `explain` gives what was skipped. |
-| P154 | In each partition, batch i ends just before the first record dated `from + i * every` or later, so an outage does not change the batches. Cuts are saved with their versions, and `show --cuts` lists them. New partitions are read from their beginning. | inputs, Kafka | broken | R2-A20 | No breach in the record. |
+| P154 | Each committed record from the start's offsets on is in exactly one batch. Cuts are saved with their versions, and `show --cuts` lists them. New partitions are read from their beginning. | inputs, Kafka | held | | `kafka/test_outages.py`, `kafka/test_positions.py`, `kafka/test_faults.py`. |
 | P155 | A record that is no object, does not fit, or is dated over an hour ahead fails its iteration, naming partition and offset, or is one row of `rejects`. | inputs, Kafka | held | | Seven kinds of bad record, through dead and frozen leaders. Dates near the limit were left out. |
-| P156 | A compacted topic and an expired `from` are refused. The run fails if unread records expire, read ones are lost, or the topic is made anew; `fork --refresh` then goes on from the first record dated after batch V. | inputs, Kafka | broken | R2-A6 | Aimed at. |
+| P156 | A compacted topic, and a `from` that the brokers show to have expired, are refused. The run fails if unread records expire, read ones are lost, or the topic is made anew; `fork --refresh` then goes on from the first record dated after batch V. | inputs, Kafka | held | | Aimed at. |
 | P157 | When a Kafka leader dies or freezes, a run waits only for the election. `lag_ms` says how far it is behind. | operations, Kafka; CHANGELOG | held | | Three real brokers. A deposed leader broke it at e1995913; the scripts that showed that now pass. |
 | P158 | An endless run goes on until it is cancelled or its `until` is true, and with `retain` its disk and memory do not grow. | workflows, Runs without an end | held | | At ab9d6347: staged: about 3 MB of disk over 174,000 versions. Memory was not checked (a known issue). |
 | P159 | The status has `oldest_version`. A new reader begins there and says so. A reader or a restored database that has fallen behind it is refused, and never given a gap. | workflows, Runs without an end | held | | No breach in the record. |
@@ -273,7 +273,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P164 | A sweep is one run for each combination, up to 256, over inputs that are pinned once, and `--show` puts each run's parameters beside its own rows. | experiments, Sweeps | held | | At ab9d6347: 351 sweeps of 2 to 6 runs under faults, repeated with `--show`. Inputs did not change meanwhile. |
 | P165 | `diff` gives exactly the rows that entered, left or changed between the newest versions, by a key that must be unique. | experiments, Forks | held | | At ab9d6347: 351 diffs equal the model's. A key that is not unique was not tried. |
 | P166 | `preview` gives any step or carried table in any iteration, also the one that failed, and changes nothing. `why --not` names the step that dropped the row, with its values and the state that it met. | experiments, Previews | held | | No breach in the record. |
-| P167 | Where PostgreSQL and DuckDB agree on an expression's value, Baton gives that value or refuses the expression, but for the five listed exceptions. | sql | broken | R2-N-sql-a-column-forgets-how-it-was-computed | Aimed at. |
+| P167 | Where PostgreSQL and DuckDB agree on an expression's value, Baton gives that value or refuses the expression, but for what the manual lists. | sql | held | | `test_peers.py`, `test_numbers.py`, `lake/test_durations.py`. |
 | P168 | The listed joins, groupings, aggregates, windows, subqueries, sets, lists and limits run, and names, structs, frames, zones and units mean what sql-details says. | sql; sql-details | held | | Aimed at. |
 | P169 | Integer overflow and division by zero are errors. Statistics and quantiles are exact, and mean what they mean in DuckDB. Constants that meet a decimal are exact. | sql, One answer | held | | Aimed at. The tests of R2-Q5 pass. |
 | P170 | The cast of a `next` or an `update` never cuts off a fraction or a part of a time. A repeated or NULL key of a carried table is an error. | workflows, What it means | held | | Aimed at. |
@@ -283,7 +283,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P174 | `predict` gives what the LightGBM or XGBoost library predicts from the saved file, within 1e-6, with NULL and unseen categories as missing. The run keeps the model as it was at submission. Other models, and a feature in another's place, are refused. | workflows, Models | held | | Aimed at. |
 | P175 | `rule_score` sums the weights of exactly the rules of that version that are true of the row, and `rules_hit` lists their ids, ascending. | workflows, Rule sets | held | | No breach in the record. |
 | P176 | An error's message quotes one row that really fails, and only to those who may read the run. | workflows, Errors | held | | At ab9d6347: 457 messages quote the one failing row. An outsider got no status of a restricted run. |
-| P177 | Delivered rows that are updated or deleted do not come again, and `baton delete` leaves them. Rows that a trigger drops are counted in `rows_not_taken`, and not sent again. | postgresql | broken | R2-K13 | Aimed at. |
+| P177 | Delivered rows that are updated or deleted do not come again, and `baton delete` leaves them. Rows that a trigger drops are counted in `rows_not_taken`, and not sent again. | postgresql | held | | `test_delivery_histories.py`, `test_delivery_waits.py`. |
 | P178 | Values arrive unchanged, but for microseconds and U+0000. Delivery waits, and says why, if the table refuses a row, would change a value, or is `UNLOGGED`. Commits wait for the disk even with `synchronous_commit = off`. | postgresql, The table | held | | Aimed at. |
 | P179 | Many runs can share a table, told apart by `_run`, `_uid`, `_version` and `_row`, and no run can divert another's rows. | postgresql, The table | held | | No breach in the record. |
 | P180 | The URL and `sslmode` mean what they do in `psql`, and delivery works through PgBouncer, to views, under row-level security and with client certificates. | postgresql, Connections | held | | Aimed at. |

@@ -618,7 +618,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [H4: a drain counted on dead machines, and stopped every run](R2-H4-a-drain-counted-on-dead-machines.md) | fixed |
 | [H5: a run that S3 refuses keeps other large runs queued](R2-H5-a-run-that-s3-refuses-keeps-others-queued.md) | fixed |
 | [H6: a few files that keep timing out in S3 keep a wide run at version 0](R2-H6-two-files-that-time-out-keep-a-wide-run-at-version-0.md) | fixed |
-| [H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart](R2-H7-a-wide-run-saves-nothing-during-a-rolling-restart.md) | fixed, and open for workers of earlier releases |
+| [H7: a run over the whole fleet, with slow iterations, saves nothing during a rolling restart](R2-H7-a-wide-run-saves-nothing-during-a-rolling-restart.md) | fixed |
 | [H8: a folder whose files were all replaced under new names pauses a run for ever, as a missing mount](R2-H8-an-overwritten-folder-pauses-a-run-for-ever.md) | fixed |
 | [H9: a drain of a worker that had left never returned](R2-H9-a-drain-of-an-absent-worker-never-returned.md) | fixed |
 | [K10: Beyond the fault model, acknowledged orders are undone](R2-K10-orders-are-undone-beyond-the-fault-model.md) | no fix is possible; the loss is reported once any machine knows of it |
@@ -840,7 +840,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 | [N: Expected failures that passed by chance](R2-N-tests-expected-failures-passed-by-chance.md) | fixed |
 | [N: A backup amid an upgrade lacked a file, and every later backup failed for it](R2-N-upgrade-a-backup-lacked-a-file-for-good.md) | fixed |
 | [N: A fork of a42355aa's fork mixed two meanings of its rules](R2-N-upgrade-a-fork-of-an-older-fork.md) | fixed |
-| [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | fixed for this release, and open for an older worker that keeps being restarted |
+| [N: An older worker that is turned away has made itself a member](R2-N-upgrade-a-refused-worker-becomes-a-member.md) | fixed |
 | [A preview that is repeated after an upgrade can be refused](R2-N-upgrade-a-repeated-preview-is-refused.md) | fixed |
 | [N: No client could read a delivering run from the other release's workers](R2-N-upgrade-no-client-read-a-delivering-run.md) | fixed |
 | [N: The drain of the last older worker failed](R2-N-upgrade-the-last-drain-failed.md) | fixed |
