@@ -161,12 +161,15 @@ def test_a_finished_run_is_read_whole_and_never_computed_again(upgrade):
     assert refused.returncode == 1 and "another release" in refused.stderr
 
 
-def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade):
-    upgrade.stop_once(upgrade.begin())
-    fork = upgrade.way_on("live")
-    file = upgrade.data / "w.yaml"
-    file.write_text(file.read_text().replace("0 AS k, 0 AS total", "0 AS total, 0 AS k"))
-    refused = upgrade.cluster.command(*fork, check=False)
+@pytest.mark.parametrize("half", ["total / 2", "floor(total) / 2"], ids=["with a mend", "without"])
+def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade, half):
+    present, cluster, workflow = upgrade.begin(), upgrade.cluster, LIVE.replace("RULE", "n >= 4")
+    submit(cluster, upgrade.data, workflow.replace("total / 2", half).replace("queue", "other"), "other", upgrade.data)
+    cluster.wait_for_version("other", 5)
+    upgrade.stop_once(present)
+    swapped = workflow.replace("total / 2", "total // 2").replace("0 AS k, 0 AS total", "0 AS total, 0 AS k")
+    (file := upgrade.data / "w.yaml").write_text(swapped)
+    refused = cluster.command("fork", "other", "--at", 5, "--file", file, check=False)
     assert refused.returncode == 1 and "with these columns: k, total" in refused.stderr
 
 

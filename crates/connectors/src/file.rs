@@ -108,6 +108,11 @@ impl Part {
 }
 
 impl File {
+    /// Whether it has a partition's values.
+    pub fn is_in_partition(&self) -> bool {
+        !self.part.partition.is_empty()
+    }
+
     pub(crate) fn new(path: String, bytes: u64, revision: Revision, layout: Layout) -> Self {
         Self { path, bytes, revision, layout, real_place: None, part: Part::default() }
     }

@@ -21,6 +21,11 @@ pub struct ColumnMapping {
 }
 
 impl ColumnMapping {
+    /// Whether every file has each column, under its own name.
+    pub fn is_by_name(&self) -> bool {
+        self.optional.is_empty() && self.stored.is_none()
+    }
+
     /// A column keeps the first of each kind.
     pub(crate) fn object(&mut self, column: &str, objection: crate::Objection) {
         let known = self.objections.entry(column.into()).or_default();

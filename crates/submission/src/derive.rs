@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use baton_connectors::{InputSpec, Snapshot};
+use baton_connectors::{File, InputSpec, Snapshot};
 use baton_inputs::{DataRoot, Origin, Surveyed, survey_input};
 use baton_protocol::{Version, access::Sources, params::Params, view::Refusal};
 use baton_sql::InputPath;
 
 use crate::{Definition, KeptTypes, PinnedInput, Submission, Summary, reach::Reach};
+
+/// Before it, a pin could have wrong partition values, or take a stored column for a missing one.
+const FIRST_EDITION_WITH_SOUND_PINS: u32 = 3;
 
 /// What a submission is derived from.
 pub struct Basis<'a> {
@@ -46,6 +49,18 @@ impl Basis<'_> {
             return Err(Refusal::Invalid(format!(
                 "a fork keeps its parent's input `{name}` as it was written; to change it, add `--refresh {name}`"
             )));
+        }
+        if self.parent.definition.edition < FIRST_EDITION_WITH_SOUND_PINS {
+            let pins = old.iter().zip(self.parent.inputs.iter().zip(&self.parent.definition.inputs));
+            let unsound = pins.filter(|(old, (input, snapshot))| {
+                !old.is_stream && !self.refresh.contains(&old.name) && says_more_than_its_files(input, snapshot)
+            });
+            let options = Vec::from_iter(unsound.map(|(old, _)| format!("--refresh {}", old.name))).join(" ");
+            if !options.is_empty() {
+                return Err(Refusal::Invalid(format!(
+                    "the parent's release may have misread the partitions or the columns of its inputs; add `{options}`"
+                )));
+            }
         }
         let mut positions = Vec::new();
         for new in paths {
@@ -155,4 +170,9 @@ fn keeps(new: &InputPath, old: &InputPath, snapshot: &Snapshot) -> bool {
         added.csv.decimal = added.csv.decimal.or(spec.csv.decimal);
     }
     (&new.name, spec, new.refresh) == (&old.name, &added, old.refresh)
+}
+
+/// Whether the pin has partition values, or says how its files' columns are found.
+fn says_more_than_its_files(input: &PinnedInput, snapshot: &Snapshot) -> bool {
+    input.files.iter().chain(&input.pruned).any(File::is_in_partition) || !snapshot.mapping.is_by_name()
 }
