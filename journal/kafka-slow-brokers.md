@@ -24,6 +24,16 @@ Each record is fetched twice, so the limits alone take 94 s, 94 s and 47 s. Unde
 `kafka/silence.rs` asks where the partition ends. An answer that covers the wanted offsets renews the patience. That also covers an open transaction, whose own check is gone.
 A fetch now has 20 s, and at most 4 MiB. The short timeout was what found a frozen leader's successor, so each probe also asks the other replicas about the topic.
 
+That was measured by freezing the leader of a live run's partition, three times each, on the same busy host. The election took 6.2 to 6.7 s, and one record was sent after it.
+
+| build | that record is saved, from the freeze | from its sending |
+| --- | --- | --- |
+| b5b3acb8 | 7.2, 7.1, 6.8 s | 0.4, 0.1, 0.4 s |
+| the first probe after 500 ms | 8.8, 7.8, 7.7 s | 1.5, 0.9, 0.8 s |
+| **after 100 ms** | 8.4, 7.4, 7.7 s | 0.3, 0.4, 0.5 s |
+
+The first two ran side by side, and the third later, beside tests. No run ended its epoch. The first table's figures are from before this change.
+
 ## A wrong protocol
 
 A broker that expects TLS or a login just hangs up. In eight of the nine wrong pairs of listener and `security.protocol` that were tried, librdkafka's error codes were those of a broker that is down.
