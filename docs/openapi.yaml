@@ -589,6 +589,13 @@ components:
         column: {type: integer}
         cause: {type: string}
         hint: {type: string}
+        mend:
+          type: [object, "null"]
+          description: What `check --fix` does about it.
+          required: [edits, note]
+          properties:
+            note: {type: string}
+            edits: {type: array, items: {type: object, required: [line, column, old, new], properties: {line: {type: integer}, column: {type: integer}, old: {type: string}, new: {type: string}}}}
     Health:
       type: object
       required: [version]

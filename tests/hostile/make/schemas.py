@@ -3,6 +3,9 @@ Thrift's compact encoding."""
 
 import struct
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+
 COLUMN = b"\x15\x04\x25\x02\x18\x01x\x00"
 
 
@@ -41,7 +44,10 @@ def long_paths(root):
 
 
 def repeated_name(root):
-    write_stream(root, [COLUMN, COLUMN], columns=2)
+    for day in 1, 2:
+        (batch := root / f"days/{day}").mkdir(parents=True)
+        pq.write_table(pa.table([[1]] * day, names=["x"] * day), batch / "a.parquet")
+        (batch / "_SUCCESS").touch()
 
 
 def wide_header(root):

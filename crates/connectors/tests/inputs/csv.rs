@@ -8,15 +8,17 @@ fn types_are_the_narrowest_that_every_value_fits() {
     let data = Data::new();
     let lines = [
         "i,f,b,d,t,zip,none,mixed",
-        "1,2,true,2024-02-29,2024-01-01,01234,,1",
+        "1,2,true,2024-02-29,2024-01-01,01234,,y",
         "-7,2.5,FALSE,,2024-01-01 10:30:00,5,,x",
     ];
     data.write("t.csv", lines.join("\n"));
     let wanted = ["Int64", "Float64", "Boolean", "Date32", "Timestamp(µs)", "Utf8", "Utf8", "Utf8"];
     assert_eq!(types(&data.pin("t.csv").unwrap()), wanted);
+    data.write("u.csv", "mixed\n1\nx\n");
+    assert_objects(data.pin("u.csv"), "mixed", "`x`");
     assert_eq!(
         data.rows("t.csv", 1).unwrap(),
-        ["1|2.0|true|2024-02-29|2024-01-01T00:00:00|01234|NULL|1", "-7|2.5|false|NULL|2024-01-01T10:30:00|5|NULL|x"]
+        ["1|2.0|true|2024-02-29|2024-01-01T00:00:00|01234|NULL|y", "-7|2.5|false|NULL|2024-01-01T10:30:00|5|NULL|x"]
     );
 }
 
@@ -115,7 +117,7 @@ fn a_value_that_its_type_would_cut_is_text() {
     let data = Data::new();
     for value in ["12E-345", "12E345", "2024-01-01T00:00:00.1234567891", "2016-12-31T23:59:60"] {
         data.write("t.csv", format!("a\n{value}\n"));
-        assert_eq!(data.rows("t.csv", 100).unwrap(), [value]);
+        assert_eq!(types(&data.pin("t.csv").unwrap()), ["Utf8"], "{value}");
     }
 }
 
@@ -123,9 +125,9 @@ fn a_value_that_its_type_would_cut_is_text() {
 fn a_long_whole_number_is_not_rounded_to_a_double() {
     let data = Data::new();
     data.write("t.csv", "a\n9007199254740992\n9007199254740993\nnan\n");
-    assert_eq!(data.rows("t.csv", 100).unwrap(), ["9007199254740992", "9007199254740993", "nan"]);
+    assert_objects(data.pin("t.csv"), "a", "`t.csv`");
     data.write("u.csv", "a\n9007199254740992.00\n9007199254740993.00\n");
-    assert_eq!(data.rows("u.csv", 100).unwrap(), ["9007199254740992.00", "9007199254740993.00"]);
+    assert_eq!(types(&data.pin("u.csv").unwrap()), ["Utf8"]);
     for value in
         ["9007199254740993", "9007199254740993.", "-9007199254740993.0", "-123456789012345678901234567890123456789012"]
     {

@@ -40,7 +40,7 @@ fn a_batch_counts_once_it_has_its_success_file() {
     let path = "days/{iteration}/";
     data.write("days/1/p.parquet", encode(&[("a", longs([1]))], None));
     data.write("days/1/_SUCCESS", "");
-    data.write("days/2/p.parquet", encode(&[("b", longs([]))], None));
+    data.write("days/2/p.parquet", encode(&[("b", longs([2]))], None));
     data.write("days/3/_SUCCESS", "");
     let schema = data.pin(path).unwrap().schema();
     assert_eq!(pin_batch(data.root(), path, 2), Ok(None));

@@ -139,12 +139,12 @@ fn the_same_files_with_other_partition_columns_are_another_input() {
 }
 
 #[test]
-fn a_column_that_only_some_files_have_is_null_in_the_others() {
+fn a_column_that_only_some_files_have_is_objected_to() {
     let data = Data::new();
     data.write("t/0.parquet", encode(&[("a", longs([1])), ("old", longs([2]))], None));
     data.write("t/1.parquet", encode(&[("new", longs([4])), ("a", longs([3]))], None));
     data.write("t/2.parquet", encode(&[("a", longs([5])), ("old", longs([6])), ("new", longs([7]))], None));
-    assert_eq!(data.rows("t", 1 << 20).unwrap(), ["1|2|NULL", "3|NULL|4", "5|6|7"]);
+    assert_objects(data.pin("t"), "new", "`t/0.parquet` lacks `new`");
     assert_objects(data.pin("t"), "old", "`t/1.parquet` lacks `old`");
     data.write("t/3.parquet", encode(&["a", "New"].map(|name| (name, longs([1]))), None));
     assert_objects(data.pin("t"), "new", "`New` is also spelt `new`");

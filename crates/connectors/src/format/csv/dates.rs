@@ -70,8 +70,15 @@ impl DateFormat {
 
 /// Such as `9:05`, `21:05:30.5` or `9:05 PM`.
 pub(super) fn time_of_day(text: &str) -> Option<NaiveTime> {
-    let nanoseconds = text.contains(':').then(|| string_to_time_nanoseconds(text).ok())??;
+    let nanoseconds = (text.contains(':') && !would_be_cut(text)).then(|| string_to_time_nanoseconds(text).ok())??;
     arrow::temporal_conversions::time64ns_to_time(nanoseconds)
+}
+
+/// Arrow drops what is finer than a nanosecond, and takes a leap second for the second after it.
+fn would_be_cut(time: &str) -> bool {
+    let (clock, fraction) = time.split_once('.').unwrap_or((time, ""));
+    clock.split(':').nth(2).is_some_and(|second| second.starts_with("60"))
+        || fraction.bytes().take_while(u8::is_ascii_digit).skip(9).any(|digit| digit != b'0')
 }
 
 /// The formats in which the text could be a date, whatever follows that.
