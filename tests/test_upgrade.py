@@ -11,7 +11,7 @@ import pytest
 
 from harness import Cluster, baton, wait_for
 from harness.postgres import Postgres
-from test_backup import answer, submit
+from test_backup import submit
 from test_backup_commits import feed
 from test_postgres import delivery
 
@@ -169,7 +169,7 @@ def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade, half):
     upgrade.stop_once(present)
     swapped = workflow.replace("total / 2", "total // 2").replace("0 AS k, 0 AS total", "0 AS total, 0 AS k")
     (file := upgrade.data / "w.yaml").write_text(swapped)
-    refused = cluster.command("fork", "other", "--at", 5, "--file", file, check=False)
+    refused = cluster.command("fork", "other", "--at", 5, "--file", file, "--fix", check=False)
     assert refused.returncode == 1 and "with these columns: k, total" in refused.stderr
 
 
@@ -231,7 +231,7 @@ def test_a_run_that_no_longer_compiles_keeps_its_rows_and_is_explained_and_read_
     assert "step `ranked`" in cluster.command("explain", "ranked").stdout
     submit(cluster, upgrade.data, READER, "reader", upgrade.data)
     cluster.wait_for_phase("reader", "finished")
-    assert answer(cluster, "table", "reader", "sinks/out")["n"] == 10
+    assert cluster.command("table", "reader", "sinks/out", "--format", "csv").stdout.split()[1] == "1,10"
 
 
 TYPES = """

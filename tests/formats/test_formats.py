@@ -68,6 +68,9 @@ def listed(host):
 def assert_as_frozen(host):
     for run in listed(host):
         status, frozen = host.status(run), host.facts["runs"][run]["status"]
+        if frozen["phase"] not in ENDED and host.format < FIRST_FORMAT_OF_THIS_EDITION:
+            assert f"`baton fork {run} " in status["reason"]
+            frozen = frozen | {"phase": "paused", "reason": status["reason"]}
         same = ["uid", "owner", "saved_version", *([] if frozen["phase"] == "running" else ["phase", "reason"])]
         assert {key: status[key] for key in same} == {key: frozen[key] for key in same}, run
         assert (status.get("epoch") or frozen["epoch"]) >= frozen["epoch"], run
