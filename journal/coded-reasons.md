@@ -3,7 +3,7 @@
 **Problem.** A reason is a text, and its code is found by matching that against a table of wordings. A text that is not in the table has the code `other`,
 which two independent checks saw for a moment after the catalog restarted. The catalog's errors are texts too, and code branches on how they begin.
 
-**The change** is [coded-reasons.patch](coded-reasons.patch), against commit 0ecde976.
+**The change** is [coded-reasons.patch](coded-reasons.patch), against commit 90a3aae3.
 
 - A `Reason` has a `Code`, given where the text is made. `file_out_of_reach` is new. For a text that an earlier release has stored, the rest of the record tells the code.
 - `Unavailable` is an enum, and each variant has a code. The simulator fails a pause whose code is `other`.
