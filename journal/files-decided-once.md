@@ -25,12 +25,29 @@ An objection has a remedy, which is data and not prose. The remedies of all colu
 | `BIGINT` in one file and `DOUBLE` in another | Refusing by type would refuse what pandas writes once a column has a blank. | Widened, and a whole number that would be rounded fails the run. |
 | A way out for no header, a header of years, and a repeated name | `header: false`, `header: true` and a rule for renaming. | One option, `names`, with `skip`. |
 
-FIGURES
+## Public files
+
+The 267 CSV files of Python packages such as statsmodels, scikit-learn and plotnine were each read by `SELECT *` with no option, beside DuckDB. The aim was to misread none, and to refuse at most one in ten. **The second is missed: 30% are refused.**
+
+| files | outcome |
+| --- | --- |
+| 183 | DuckDB's rows. For 5 of them that is without its empty records. |
+| 5 | Only a type differs: dates such as `Jan 1 2000` and padded numbers are text in DuckDB, and `Yes` is text here. |
+| 37 | Refused: no header. |
+| 30 | Refused: R's `NA` among numbers. |
+| 8 | Refused with lines to paste: titles, ambiguous dates, a repeated name, labels beside a digit, R's labels of rows. |
+| 4 | Refused without such lines: short rows (2), another delimiter, and a first line that is too wide. |
+
+The two large groups follow from the rules, which guess neither a header nor a NULL. One paste mends 70 files, and two mend 5. Of those 67, 65 then give DuckDB's rows under the same options; one has `Yes`, and one has columns without a name, which are passed over.
+Of 71 ways to save one file, 14 were refused. Dates as a spreadsheet's serial numbers were read as numbers.
 
 ## Wrong guesses
 
 - I expected to find the line of a cell by reading the file again when a message needs it. But a guessed block fails often, and an unread column's objection would have cost a second pass. Each block counts its own lines, and the survey adds them up.
 - An ambiguous column is text, so `sum(paid)` fails to compile before anyone knows that `paid` is read. A workflow that does not compile therefore also gets the objections to the columns that its text names.
+- An objection is stored with its input, and at first it kept its cell, so a value of an unread column reached the catalog. A stored one now has only its kind, and a fork that reads the column needs `--refresh` to be told more.
+- Lines that end a refusal need not give the right answer. `nulls: ["Total"]` had a row of totals summed, and `nulls: ["f", "r"]` emptied a column of labels. Codes and labels now get `VARCHAR`, and an undeclared column's label in the last row gets `skip_last`.
+- `check --fix` first declared the new rules' types, so a stream's `F` and `M` became a boolean and a failure. It now writes `VARCHAR` where the release before read text.
 
 ## What it costs
 
