@@ -50,6 +50,7 @@ class Watch(SmallRuns):
         inputs = {"today": "days/{iteration}/", "watch": {"path": self.path, "refresh": 1}}
         if self.path == "watch.csv":
             inputs["watch"]["columns"] = dict.fromkeys(before, "BIGINT")
+            inputs["watch"]["optional"] = sorted(before.keys() - after.keys())
         loop = {"loop": {"iterations": 3}, "state": {"rules": {"start": rule("risk > 5")}}}
         run = self.submit({"inputs": inputs, "steps": {"s": sql}, "sinks": {"out": {"from": "s"}}} | loop)
         self.cluster.wait_for_version(run, 1)
