@@ -46,7 +46,7 @@ Of 71 ways to save one file, 14 were refused. Dates as a spreadsheet's serial nu
 - I expected to find the line of a cell by reading the file again when a message needs it. But a guessed block fails often, and an unread column's objection would have cost a second pass. Each block counts its own lines, and the survey adds them up.
 - An ambiguous column is text, so `sum(paid)` fails to compile before anyone knows that `paid` is read. A workflow that does not compile therefore also gets the objections to the columns that its text names.
 - An objection is stored with its input, and at first it kept its cell, so a value of an unread column reached the catalog. A stored one now has only its kind, and a fork that reads the column needs `--refresh` to be told more.
-- Lines that end a refusal need not give the right answer. `nulls: ["Total"]` had a row of totals summed, and `nulls: ["f", "r"]` emptied a column of labels. Codes and labels now get `VARCHAR`, and an undeclared column's label in the last row gets `skip_last`.
+- Lines that end a refusal need not give the right answer. `nulls: ["Total"]` had a row of totals summed, and `nulls: ["f", "r"]` emptied a column of labels. Codes and labels now get `VARCHAR`, and a label in the last row gets `skip_last`.
 - `check --fix` first declared the new rules' types, so a stream's `F` and `M` became a boolean and a failure. It now writes `VARCHAR` where the release before read text.
 
 ## What it costs

@@ -156,7 +156,8 @@ fn settle(
             (None, _) => evidence.data_type(subject, &signs).map_err(|objection| *objection),
         };
         let data_type = data_type.unwrap_or_else(|mut objection| {
-            if evidence.first_odd().is_some_and(|Cell { place: (file, line), .. }| last_lines[*file] == *line) {
+            let odd = first_misfit.as_ref().or(evidence.first_odd());
+            if odd.is_some_and(|Cell { place: (file, line), .. }| last_lines[*file] == *line) {
                 offer_skip_last(&mut objection.remedy, name, at == 0 && columns.len() > 1, spec.csv.skip_last + 1);
             }
             survey.mapping.object(name, objection);
