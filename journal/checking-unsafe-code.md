@@ -42,6 +42,9 @@ and named the callers in `gather`.
 - It does not see into mimalloc, so the [allocator's](allocator.md) free lists are in effect unchecked.
 - The unsafe code of the other crates, which mostly makes system calls, is not run under it.
 
+Valgrind can also report safe code. Twelve tests of formulas began to fail though their files had not changed: each report was in the look-up of a key that was an enum,
+whose derived comparison the compiler may let branch on bytes that a variant does not use. A suppression would have hidden true reports in every hash table, so the key is now four whole words.
+
 ## Dependencies
 
 CI runs `cargo-deny check licenses bans sources` with `deny.toml`. It allows only permissive licences, and no source but the

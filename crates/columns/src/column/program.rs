@@ -42,12 +42,28 @@ pub(super) struct Program<'a> {
 }
 
 /// Two steps of a workflow often spell out the same `exp(z)`, and each has made columns of its own for that.
+///
+/// It is a kind and three words. The comparison of an enum may branch on unused bytes, which Valgrind reports.
 #[derive(PartialEq, Eq, Hash)]
-enum Name {
-    Column(*const Inner),
-    Constant(u64),
-    Cast(*const u8, usize),
-    Applied(Op, [Option<ValueId>; 2]),
+struct Name([u64; 4]);
+
+impl Name {
+    fn of_column(column: *const Inner) -> Self {
+        Self([0, column.addr() as u64, 0, 0])
+    }
+
+    fn of_constant(value: f64) -> Self {
+        Self([1, value.to_bits(), 0, 0])
+    }
+
+    fn of_cast(ints: &Ints) -> Self {
+        Self([2, ints.buffer().as_ptr().addr() as u64, ints.bytes() as u64, 0])
+    }
+
+    fn of_applied(op: Op, arguments: [Option<ValueId>; 2]) -> Self {
+        let [first, second] = arguments.map(|id| id.map_or(u64::MAX, |id| id as u64));
+        Self([3, op as u64, first, second])
+    }
 }
 
 struct Value<'a> {
@@ -102,7 +118,7 @@ impl<'a> Program<'a> {
 
     /// The value of a column that is read once more.
     fn add(&mut self, column: &'a Column) -> ValueId {
-        if let Some(&known) = self.known.get(&Name::Column(Arc::as_ptr(&column.0))) {
+        if let Some(&known) = self.known.get(&Name::of_column(Arc::as_ptr(&column.0))) {
             let value = &mut self.values[known];
             value.uses += 1;
             value.clones += usize::from(value.column.ptr_eq(column));
@@ -121,14 +137,14 @@ impl<'a> Program<'a> {
             _ => (Source::Stream, Some(Operand::Stored(floats(column).to_byte_slice(), 64))),
         };
         let name = match (source, &operand) {
-            (_, Some(Operand::Constant(value))) => Some(Name::Constant(value.to_bits())),
-            (Source::Formula(Step::Cast(ints), _), _) => Some(Name::Cast(ints.buffer().as_ptr(), ints.bytes())),
-            (Source::Formula(Step::Apply(op), arguments), _) => Some(Name::Applied(*op, arguments)),
+            (_, Some(Operand::Constant(value))) => Some(Name::of_constant(**value)),
+            (Source::Formula(Step::Cast(ints), _), _) => Some(Name::of_cast(ints)),
+            (Source::Formula(Step::Apply(op), arguments), _) => Some(Name::of_applied(*op, arguments)),
             _ => None,
         };
         let new = self.values.len();
         let id = name.map_or(new, |name| *self.known.entry(name).or_insert(new));
-        self.known.insert(Name::Column(Arc::as_ptr(&column.0)), id);
+        self.known.insert(Name::of_column(Arc::as_ptr(&column.0)), id);
         if id == new {
             let operand = operand.map(|operand| self.operand(operand));
             self.values.push(Value { column, source, uses: 0, clones: 1, operand, is_kept: false });
