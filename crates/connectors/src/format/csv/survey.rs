@@ -156,7 +156,9 @@ fn settle(
             (None, _) => evidence.data_type(subject, &signs).map_err(|objection| *objection),
         };
         let data_type = data_type.unwrap_or_else(|mut objection| {
-            let odd = first_misfit.as_ref().or(evidence.first_odd());
+            // A misfit such as `2.5` or `#N/A` is no label, and its row must stay.
+            let word = first_misfit.as_ref().filter(|cell| cell.text.starts_with(char::is_alphabetic));
+            let odd = word.or(evidence.first_odd());
             if odd.is_some_and(|Cell { place: (file, line), .. }| last_lines[*file] == *line) {
                 offer_skip_last(&mut objection.remedy, name, at == 0 && columns.len() > 1, spec.csv.skip_last + 1);
             }
