@@ -242,9 +242,11 @@ def test_a_backup_of_format_1_is_restored_whole(new, tmp_path):
     assert counts(new, "finished") == [1, 2, 3] and counts(new, "fork") == [2, 3]
     assert new.status("paused")["phase"] == "paused"
     new.command("resume", "paused")
-    last = new.wait_for_version("paused", new.status("paused")["saved_version"] + 1)["saved_version"]
-    new.command("cancel", "paused")
-    assert counts(new, "paused")[:last] == list(range(1, last + 1))
+    saved = new.wait_for_pause("paused", "another release")["saved_version"]
+    heir = new.command("fork", "paused", "--at", saved).stdout.strip()
+    last = new.wait_for_version(heir, saved + 1)["saved_version"]
+    new.command("cancel", heir)
+    assert (counts(new, "paused") + counts(new, heir))[:last] == list(range(1, last + 1))
 
 
 @pytest.mark.parametrize("differs", [False, True])
