@@ -118,11 +118,11 @@ def test_every_answer_is_as_described(secured, claims):
     ask("runs", limit=1, after="9999999999999:a", owner="root", phase="finished", ended_before_ms=2**60)
     ask("tokenScope", name="ann")
     assert ask("backupRuns", after="")["runs"]
-    pinned = ask("pin", id="a")
+    pinned = ask("pin", id="a", holder=1)
     file = pinned["run"] | {"file": "{group}-{epoch}-{version}-{digest}".format(**pinned["files"][0])}
     assert ask("backupFile", **file)
     ask("renewPin", id="a", holder=1)
-    ask("unpin", id="a")
+    ask("unpin", id="a", holder=1)
     ask("restoredBackup")
     ask("beginRestore", ask("backupFacts"), status=400)
     ask("restoreFile", **file, offset=0, bytes=0, status=400)
