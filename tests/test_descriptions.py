@@ -129,6 +129,8 @@ def test_every_answer_is_as_described(secured, claims):
     ask("restoreRun", pinned["record"], status=400)
     ask("allowDelivery", status=400)
     ask("revoke", {"name": "ann", "up_to_ms": 1})
+    ask("restrictions")
+    ask("lift", {"name": "none"}, status=404)
     ask("drain", name="worker-2")
     ask("forget", name="worker-0", status=400)
     assert ask.done == OPERATIONS.keys()
