@@ -55,6 +55,11 @@ impl IntoResponse for Refused {
                 return (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], Json(self.0))
                     .into_response();
             }
+            Refusal::Untimely(_) => {
+                let headers =
+                    [(header::WWW_AUTHENTICATE.as_str(), "Bearer"), (baton_protocol::view::CLOCK_HEADER, "true")];
+                return (StatusCode::UNAUTHORIZED, headers, Json(self.0)).into_response();
+            }
             Refusal::Forbidden(_) => StatusCode::FORBIDDEN,
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
             Refusal::Outdated(_) => StatusCode::CONFLICT,

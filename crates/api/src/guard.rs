@@ -141,14 +141,14 @@ impl Guard {
             value.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
         let missing = "this cluster needs a token; set BATON_TOKEN, or send `Authorization: Bearer TOKEN`";
         let (_, token) = token.ok_or_else(|| Refusal::Unauthenticated(missing.into()))?;
-        self.credentials.verify(token.trim()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))
+        self.credentials.verify(token.trim()).map_err(refuse_token)
     }
 
     /// Refuses a change unless the token still counts, by every revocation that has been acknowledged.
     async fn allow_change(&self, bearer: &Bearer, route: &str) -> Result<(), Refusal> {
         let refreshed = self.refresh().await;
         self.check(bearer, route)?;
-        bearer.check_expiry(now_ms()).map_err(|bad| Refusal::Unauthenticated(bad.to_string()))?;
+        bearer.check_expiry(now_ms()).map_err(refuse_token)?;
         match refreshed {
             Err(refusal) if !needs_fresh_list(route) => {
                 let term = self.revoked.recovering_term().await?.ok_or(refusal)?;
@@ -230,6 +230,10 @@ impl Pending {
         request.extensions_mut().insert(worker);
         self.next.clone().run(request).await
     }
+}
+
+fn refuse_token(bad: baton_security::BadToken) -> Refusal {
+    if bad.is_about_dates() { Refusal::Untimely(bad.to_string()) } else { Refusal::Unauthenticated(bad.to_string()) }
 }
 
 /// The list is not certain until the catalog has recovered, and that may be waiting for a worker to be forgotten.

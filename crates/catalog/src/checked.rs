@@ -76,7 +76,7 @@ impl<C: Catalog + 'static> Catalog for Checked<C> {
 fn check_size(conditions: &[Condition], writes: &[Write]) -> Result<(), Unavailable> {
     let check = |what: &str, count: usize, unit: &str, most: usize| match count <= most {
         true => Ok(()),
-        false => Err(Unavailable::refused(&format!("{what} has {count} {unit}, and the catalog takes {most} at most"))),
+        false => Err(Unavailable::Refused(format!("{what} has {count} {unit}, and the catalog takes {most} at most"))),
     };
     for entry in writes.iter().filter_map(Write::entry) {
         check(&entry.key, entry.value.len(), "bytes", MAX_ENTRY_BYTES)?;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use async_trait::async_trait;
+use baton_protocol::reasons::{Code, Reason};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -254,25 +255,49 @@ impl Range {
 
 /// The catalog cannot be used for now, mostly as no quorum answered in time. A write that ends so may still take
 /// effect, even later.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Unavailable(pub String);
-
-const REFUSED: &str = "the catalog refuses to write";
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unavailable {
+    /// No quorum answered, for this reason.
+    #[error("no catalog quorum: {0}")]
+    NoQuorum(String),
+    /// It answers, but will not take this write until someone has dealt with the reason. Waiting will not help.
+    #[error("the catalog refuses to write: {0}")]
+    Refused(String),
+    /// It has started from its disks since the work began.
+    #[error("the catalog has just restarted; ask again")]
+    Restarted,
+    /// It has, and is not believed yet. This says what it waits for.
+    #[error("{0}")]
+    Closed(String),
+    /// A step of several transactions has lost a race.
+    #[error("another worker was writing to the catalog at the same moment; ask again")]
+    Overtaken,
+    /// Too few machines answer to keep a copy of it.
+    #[error("too few workers: {0}")]
+    TooFewWorkers(String),
+    /// Enough do, but their disks have not taken a write.
+    #[error("{0}")]
+    Unsynced(String),
+    /// Something else keeps this worker from it.
+    #[error("{0}")]
+    Other(String),
+}
 
 impl Unavailable {
-    /// No quorum answered, for this reason.
-    pub fn no_quorum(reason: String) -> Self {
-        Self(format!("no catalog quorum: {reason}"))
-    }
-
-    /// The catalog answers, but will not take this write until someone has dealt with the reason.
-    pub fn refused(reason: &str) -> Self {
-        Self(format!("{REFUSED}: {reason}"))
-    }
-
-    /// Whether the write was refused, so that waiting will not help.
+    /// Whether the write was [refused](Self::Refused).
     pub fn is_refusal(&self) -> bool {
-        self.0.starts_with(REFUSED)
+        matches!(self, Self::Refused(_))
+    }
+
+    /// What a run that is held up by it says.
+    pub fn reason(&self) -> Reason {
+        let code = match self {
+            Self::NoQuorum(_) | Self::Overtaken | Self::Other(_) => Code::NoQuorum,
+            Self::Refused(_) => Code::CatalogFull,
+            Self::Restarted | Self::Closed(_) => Code::CatalogRestarted,
+            Self::TooFewWorkers(_) => Code::TooFewWorkers,
+            Self::Unsynced(_) => Code::TooFewDisks,
+        };
+        Reason::new(code, self)
     }
 }

@@ -35,7 +35,7 @@ pub(crate) struct UnknownKey;
 
 impl From<UnknownKey> for Unavailable {
     fn from(_: UnknownKey) -> Self {
-        Self(format!(
+        Self::Other(format!(
             "the catalog is encrypted by another authority. Start a worker that has run under that one, with its disk and \
              --tls; or copy that one's tokens.pub into {FOLDER}/ in a worker's --dir, and restart it"
         ))

@@ -43,7 +43,7 @@ impl Watch {
             sleep_until(self.begins_at).await;
         }
         let next = self.stream.get_mut().next().await;
-        let changes = next.unwrap_or_else(|| Err(Unavailable("a watch of the catalog has ended".into())));
+        let changes = next.unwrap_or_else(|| Err(Unavailable::Other("a watch of the catalog has ended".into())));
         let changes = changes.inspect_err(|_| self.begin_again())?;
         if !std::mem::replace(&mut self.has_begun, true) {
             self.entries.clear();

@@ -7,6 +7,7 @@ use baton_protocol::{
     explanation::Explanation,
     orders::CommandId,
     provenance::{CutList, FileList, Provenance},
+    reasons::Code,
     restrictions::{Lift, Restrictions},
     review::Why,
     view::{Control, Page, Read, Refusal, Revoke, RunStatus, Submit, WorkerAddress, WorkerStatus},
@@ -430,8 +431,8 @@ impl Client {
     pub(crate) async fn meant(&self, id: &str, uid: Option<&str>) -> Result<RunStatus, Error> {
         let attempt = |failures| async move {
             match self.attempt_status(id, failures).await? {
-                RunStatus { unconfirmed: true, reason, .. } => {
-                    let reason = reason.filter(|reason| reason.starts_with(NO_QUORUM));
+                RunStatus { unconfirmed: true, reason, reason_code, .. } => {
+                    let reason = reason.filter(|_| reason_code == Some(Code::NoQuorum));
                     Err(Refusal::Unavailable(reason.unwrap_or_else(|| NO_QUORUM.into())).into())
                 }
                 run if uid.is_none_or(|uid| uid == run.uid) => Ok(run),

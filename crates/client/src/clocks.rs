@@ -7,7 +7,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use baton_protocol::view::Refusal;
-use baton_security::BadToken;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -38,7 +37,7 @@ pub(crate) async fn doubt_clock(
     answer: Result<Vec<u8>, Error>,
 ) -> Result<Vec<u8>, Error> {
     let reason = match &answer {
-        Err(Error::Refused(Refusal::Unauthenticated(reason))) if BadToken::is_about_dates(reason) => reason,
+        Err(Error::Refused(Refusal::Untimely(reason))) => reason,
         _ => return answer,
     };
     let others = Vec::from_iter(nodes.lock().addresses().iter().filter(|other| *other != address).cloned());
@@ -58,7 +57,7 @@ async fn second_opinion(transport: &Transport, others: Vec<String>) -> Verdict {
     let is_most = |refusals: usize| 2 * refusals > others.len() + 1;
     while let Some((address, answer)) = answers.next().await {
         match answer {
-            Err(Error::Refused(Refusal::Unauthenticated(_))) => refusals += 1,
+            Err(Error::Refused(Refusal::Unauthenticated(_) | Refusal::Untimely(_))) => refusals += 1,
             // A worker looks at the token before it finds that it cannot answer.
             Ok(_) | Err(Error::Refused(_)) => accepted_by = accepted_by.or(Some(address)),
             Err(_) => {}

@@ -6,7 +6,7 @@
 
 use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
-use baton_protocol::view::{API_HEADER, API_VERSION, COPY_HEADER, Refusal};
+use baton_protocol::view::{API_HEADER, API_VERSION, CLOCK_HEADER, COPY_HEADER, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use reqwest::{
@@ -225,7 +225,13 @@ impl Transport {
         if response.status().is_success() {
             return Ok(body);
         }
-        Err(serde_json::from_slice::<Refusal>(&body).map_or_else(|_| not_a_worker(address), Error::Refused))
+        Err(match serde_json::from_slice(&body) {
+            Ok(Refusal::Unauthenticated(cause)) if response.headers().contains_key(CLOCK_HEADER) => {
+                Refusal::Untimely(cause).into()
+            }
+            Ok(refusal) => Error::Refused(refusal),
+            Err(_) => not_a_worker(address),
+        })
     }
 
     fn check_cluster(&self, address: &str, response: &Response, settles_cluster: bool) -> Result<(), Error> {

@@ -4,6 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use baton_protocol::{
     Version,
+    reasons::Code,
     view::{Refusal, RunStatus},
 };
 use futures::FutureExt;
@@ -50,9 +51,12 @@ impl Client {
                 }
                 // A node without a quorum may know less than the one before did.
                 Ok(next) if next.saved_version < status.saved_version => continue,
-                Err(error) if error.is_outage() => {
-                    RunStatus { unconfirmed: true, reason: Some(error.to_string()), ..status.clone() }
-                }
+                Err(error) if error.is_outage() => RunStatus {
+                    unconfirmed: true,
+                    reason: Some(error.to_string()),
+                    reason_code: Some(Code::NoQuorum),
+                    ..status.clone()
+                },
                 next => next?,
             };
             if std::mem::replace(&mut status, next) != status {

@@ -37,43 +37,45 @@ impl Cluster {
         match request {
             Request::Ping if mirror.is_unreadable() => Reply::No,
             Request::Ping => self.alive(health()),
-            Request::ProbePeers(members) => {
+            Request::ProbePeers { members } => {
                 partial_partitions::probe_peers(fleet, members).await;
                 self.alive(health())
             }
-            Request::IsOutreached(others) => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
-            Request::ReachesAny(members) => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
+            Request::IsOutreached { others } => yes_or_no(partial_partitions::is_outreached(fleet, &others).await),
+            Request::ReachesAny { members } => yes_or_no(partial_partitions::reaches_any(fleet, &members).await),
             Request::CanKeepFiles => yes_or_no(partial_partitions::can_keep_files(fleet).await),
             Request::HasRoom => {
                 let is_roomy = fleet.host.disk.space().await.is_none_or(|it| it.free_bytes > it.size_bytes / 8);
                 yes_or_no(is_roomy || partial_partitions::can_keep_files(fleet).await)
             }
-            Request::HasLevel(level) => yes_or_no(level <= crate::feature_level::own_level()),
+            Request::HasLevel { level } => yes_or_no(level <= crate::feature_level::own_level()),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
             Request::Process if !fleet.is_listed() => Reply::No,
             Request::Process => Reply::Process(Box::new(Member { draining: fleet.is_draining(), ..fleet.me.clone() })),
             Request::CanMirror => yes_or_no(mirror.has_sound_disk().await && fleet.refresh().await.is_ok()),
-            Request::Revocations(members) if !mirror.has_caught_up() || fleet.known().len() > members => Reply::No,
-            Request::Revocations(_) => Reply::Revocations(membership.known_revocations().await),
-            Request::Canvass(_, members) if fleet.known().len() > members => Reply::No,
+            Request::Revocations { members } if !mirror.has_caught_up() || fleet.known().len() > members => Reply::No,
+            Request::Revocations { .. } => Reply::Revocations(membership.known_revocations().await),
+            Request::Canvass { members, .. } if fleet.known().len() > members => Reply::No,
             // A record that came in a mirror's batch does not tell what was shown before this worker started.
-            Request::Canvass(id, _) if !seen.has_all() && seen.confirmed(&id).is_none() => Reply::No,
-            Request::Canvass(id, _) => {
-                Reply::Records(seen.newest(&id).as_deref().map(sent), seen.confirmed(&id).as_deref().map(sent))
-            }
-            Request::Read(id) => {
-                registry.get(&id).await.map_or(Reply::No, |it| Reply::Records(it.record.as_ref().map(sent), None))
-            }
-            Request::Watch(id, sequence) => yes_or_no(timeout(WATCH_TIME, seen.watch(&id, sequence)).await.is_ok()),
+            Request::Canvass { id, .. } if !seen.has_all() && seen.confirmed(&id).is_none() => Reply::No,
+            Request::Canvass { id, .. } => Reply::Records {
+                newest: seen.newest(&id).as_deref().map(sent),
+                confirmed: seen.confirmed(&id).as_deref().map(sent),
+            },
+            Request::Read { id } => registry
+                .get(&id)
+                .await
+                .map_or(Reply::No, |it| Reply::Records { newest: it.record.as_ref().map(sent), confirmed: None }),
+            Request::Watch { id, sequence } => yes_or_no(timeout(WATCH_TIME, seen.watch(&id, sequence)).await.is_ok()),
             // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
             Request::LocalStore(request)
-                if fleet.is_draining() && !matches!(request, baton_store::Request::Get(..)) =>
+                if fleet.is_draining() && !matches!(request, baton_store::Request::Get { .. }) =>
             {
                 Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
             }
             Request::LocalStore(request) => {
-                if let baton_store::Request::Put(run, ..) = &request {
+                if let baton_store::Request::Put { run, .. } = &request {
                     self.orphans.forget(run);
                 }
                 Reply::LocalStore(local_store.handle(request).await)
@@ -84,7 +86,7 @@ impl Cluster {
     /// The same, about the catalog's mirrors.
     pub async fn answer_as_mirror(&self, request: MirrorRequest) -> MirrorReply {
         match request {
-            MirrorRequest::Confirm(need) => self.registry.confirmer.answer(need).await,
+            MirrorRequest::Confirm { need } => self.registry.confirmer.answer(need).await,
             MirrorRequest::Sync(batch) => {
                 let records = batch.changes.iter().filter(|(key, _)| key.starts_with(RUNS));
                 for record in records.filter_map(|(key, value)| parse(key, value.as_ref()?).ok()) {

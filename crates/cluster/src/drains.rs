@@ -93,13 +93,13 @@ impl Registry {
             return Ok(None);
         }
         if let Some(other) = without_disk.first() {
-            return Err(Unavailable(format!(
+            return Err(Unavailable::Other(format!(
                 "without {} there would be fewer than two machines that can save; the disk of {other} takes no files",
                 except.name
             )));
         }
         let (name, silent) = (&except.name, Vec::from_iter(silent.into_values().take(MOST_NAMED)).join(", "));
-        Err(Unavailable(format!(
+        Err(Unavailable::Other(format!(
             "without {name} there would be fewer than two machines that answer; start {silent}, or add a machine first"
         )))
     }
@@ -121,7 +121,7 @@ impl Registry {
             // Another worker may have taken over the address.
             Ok(Reply::Process(process)) if process.name == member.name => Ok(Some(*process)),
             Err(error) if error.cause == Cause::OtherTag => {
-                Err(Unavailable(format!("{} {}", member.name, error.cause)))
+                Err(Unavailable::Other(format!("{} {}", member.name, error.cause)))
             }
             _ => Ok(None),
         }

@@ -134,13 +134,13 @@ impl Membership {
             return Ok(false);
         }
         for member in staying {
-            if !matches!(fleet.call(member, &Request::HasLevel(own_level())).await, Ok(Reply::Yes)) {
+            if !matches!(fleet.call(member, &Request::HasLevel { level: own_level() }).await, Ok(Reply::Yes)) {
                 return Ok(false);
             }
         }
         // One that has drained would stop before it could say so.
         let drained = members.iter().filter(|member| member.gone && member.draining);
-        let question = Request::HasLevel(own_level());
+        let question = Request::HasLevel { level: own_level() };
         let replies = join_all(Vec::from_iter(drained.map(|it| fleet.call(it, &question)))).await;
         Ok(!replies.iter().any(|reply| matches!(reply, Ok(Reply::No))))
     }

@@ -114,7 +114,7 @@ pub(crate) fn member_key(name: &str) -> String {
 
 /// Ends an order that was meant for an earlier process of this name.
 pub(crate) fn started_again(name: &str) -> Unavailable {
-    Unavailable(format!("{name} has started again meanwhile"))
+    Unavailable::Other(format!("{name} has started again meanwhile"))
 }
 
 /// The first few of these names.

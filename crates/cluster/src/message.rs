@@ -16,32 +16,33 @@ const FEW_NAMES: usize = 256;
 
 /// A call to another worker as a member of the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Request {
     /// Gets [`Reply::Alive`].
     Ping,
     /// Find out which of these workers are out of reach. Gets [`Reply::Alive`].
-    ProbePeers(Vec<Member>),
+    ProbePeers { members: Vec<Member> },
     /// Gets [`Reply::Yes`] if one of these workers reaches a sound disk that the one who is asked does not.
-    IsOutreached(Vec<Member>),
+    IsOutreached { others: Vec<Member> },
     /// Gets [`Reply::Yes`] if one of these members gives that answer to [`Request::CanKeepFiles`].
-    ReachesAny(Vec<Member>),
+    ReachesAny { members: Vec<Member> },
     /// Gets [`Reply::Yes`] from a worker whose disk has just taken a file.
     CanKeepFiles,
     /// Can you work at this [feature level](crate::Membership::feature_level)?
-    HasLevel(u16),
+    HasLevel { level: u16 },
     /// Has the worker read the list of members again. Gets [`Reply::Yes`].
     Refresh,
     /// Gets [`Reply::Yes`] from a worker that reaches the catalog and can use its disk, as a mirror must.
     CanMirror,
     /// Read the record of this id for a caller that cannot reach the catalog. Gets [`Reply::Records`].
-    Read(String),
+    Read { id: String },
     /// Gets [`Reply::Records`] with what the worker has seen of this id, or [`Reply::No`] from one that has not read the catalog
     /// since it started, or that knows of more members than this.
-    Canvass(String, usize),
+    Canvass { id: String, members: usize },
     /// Gets [`Reply::Revocations`], or [`Reply::No`] likewise.
-    Revocations(usize),
+    Revocations { members: usize },
     /// Answers [`Reply::Yes`] once the record of this id is past this sequence number, or [`Reply::No`] after a while.
-    Watch(String, u64),
+    Watch { id: String, sequence: u64 },
     /// About the worker's checkpoint files. Gets [`Reply::LocalStore`].
     LocalStore(baton_store::Request),
     /// Read the list of members for a caller that cannot reach the catalog. Gets [`Reply::Members`].
@@ -54,6 +55,7 @@ pub enum Request {
 
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Reply {
     /// It is so, or it is done.
     Yes,
@@ -77,7 +79,7 @@ pub enum Reply {
         awaits_rescue: bool,
     },
     /// The newest record of an id, and the newest that is confirmed, each with the term in which it was read.
-    Records(Option<(Term, Box<RunRecord>)>, Option<(Term, Box<RunRecord>)>),
+    Records { newest: Option<(Term, Box<RunRecord>)>, confirmed: Option<(Term, Box<RunRecord>)> },
     /// The revoked tokens that the worker knows of.
     Revocations(Revocations),
     /// What its local store has answered.
@@ -101,7 +103,7 @@ impl Rpc for Request {
     fn traffic(&self) -> Traffic {
         match self {
             // A commit waits for this, so it should not queue behind files.
-            Self::LocalStore(baton_store::Request::Lacks(_, names)) if names.len() <= FEW_NAMES => Traffic::Control,
+            Self::LocalStore(baton_store::Request::Lacks { names, .. }) if names.len() <= FEW_NAMES => Traffic::Control,
             Self::LocalStore(_) => Traffic::Bulk,
             _ => Traffic::Control,
         }

@@ -38,7 +38,7 @@ impl PartialPartitions {
 /// Has two workers that have lost each other probe the worker group; and then those whom they cannot reach, as a cut
 /// seldom runs between two machines only.
 pub async fn find_extent(fleet: &Fleet, worker_group: &[Member], pair: [&Member; 2]) {
-    let request = Request::ProbePeers(worker_group.to_vec());
+    let request = Request::ProbePeers { members: worker_group.to_vec() };
     let ask = async |member: &Member| match fleet.call(member, &request).await {
         Ok(Reply::Alive { partial_partitions, .. }) => partial_partitions,
         _ => Vec::new(),
@@ -69,7 +69,7 @@ pub(crate) async fn is_outreached(fleet: &Fleet, others: &[Member]) -> bool {
     }
     unreached.sort_by_cached_key(|_| fleet.host.runtime.random());
     unreached.truncate(MOST_PROBERS);
-    let request = Request::ReachesAny(unreached);
+    let request = Request::ReachesAny { members: unreached };
     let answers = join_all(Vec::from_iter(others.iter().map(|other| fleet.call(other, &request)))).await;
     answers.iter().any(|answer| matches!(answer, Ok(Reply::Yes)))
 }

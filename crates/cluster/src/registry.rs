@@ -7,12 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_catalog::{Catalog, Range, Unavailable};
 use baton_mirror::Term;
-use baton_protocol::{
-    Digest,
-    record::RunRecord,
-    view::Phase,
-    visible::{TOO_FEW_WORKERS, UNSYNCED, Visible},
-};
+use baton_protocol::{Digest, record::RunRecord, view::Phase, visible::Visible};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -28,7 +23,6 @@ use crate::{
         gate::{Gate, LastWrite, Pass, Slot},
         layout::{RUNS, SUBMISSIONS, stage},
         message::Need,
-        state::{has_restarted, restarted},
     },
     seen::Seen,
 };
@@ -149,7 +143,7 @@ impl Registry {
             // It may have outlived its term.
             Err(_) if self.gate.last_pass().is_some_and(|pass| pass.term != record.read_as.0) => {
                 self.get(&record.run.id).await?;
-                self.is_all_visible(record).then_some(()).ok_or_else(restarted)
+                self.is_all_visible(record).then_some(()).ok_or(Unavailable::Restarted)
             }
             outcome => outcome,
         }
@@ -160,24 +154,25 @@ impl Registry {
     pub async fn visible(&self, record: &RunRecord) -> Result<Visible, Unavailable> {
         let time_limit = if self.fleet.is_alone() { LONE_READ_TIMEOUT } else { READ_TIMEOUT };
         let obstacle = match timeout(time_limit, self.confirm(record)).await {
-            Ok(Ok(())) => return Ok(Visible::of(record, Some(record), String::new())),
+            Ok(Ok(())) => return Ok(Visible::of(record, Some(record), None)),
             Ok(Err(error)) => {
-                Some(error).filter(|it| it.is_refusal() || it.0.starts_with(TOO_FEW_WORKERS)).map(|it| it.0)
+                Some(error).filter(|it| matches!(it, Unavailable::Refused(_) | Unavailable::TooFewWorkers(_)))
             }
             Err(_) => None,
         };
         // One that is alone may only be cut off, from workers that are about to confirm it.
         let reason = match self.fleet.is_alone() {
             true if !self.fleet.is_known_outage().await => None,
-            true => obstacle
-                .or(Some(format!("{TOO_FEW_WORKERS}: two machines must have a change on disk before it is shown"))),
+            true => obstacle.or(Some(Unavailable::TooFewWorkers(
+                "two machines must have a change on disk before it is shown".into(),
+            ))),
             false => obstacle,
         };
         let confirmed = self.seen.confirmed(&record.run.id);
         match confirmed.as_deref() {
-            Some(confirmed) if confirmed.read_as.0 > record.read_as.0 => Err(restarted()),
-            Some(confirmed) if confirmed.age() >= record.age() => Ok(Visible::of(record, Some(record), String::new())),
-            confirmed => Ok(Visible::of(record, confirmed, reason.unwrap_or_else(|| UNSYNCED.into()))),
+            Some(confirmed) if confirmed.read_as.0 > record.read_as.0 => Err(Unavailable::Restarted),
+            Some(confirmed) if confirmed.age() >= record.age() => Ok(Visible::of(record, Some(record), None)),
+            confirmed => Ok(Visible::of(record, confirmed, reason.as_ref().map(Unavailable::reason))),
         }
     }
 
@@ -253,7 +248,7 @@ impl Registry {
                         return;
                     }
                 }
-                while insist(&seen, &confirmer, &record).await.is_err_and(|error| !has_restarted(&error))
+                while insist(&seen, &confirmer, &record).await.is_err_and(|error| error != Unavailable::Restarted)
                     && seen.newest(&record.run.id).is_some_and(is_last)
                 {
                     sleep(RETRY).await;
@@ -272,7 +267,7 @@ impl Registry {
         if let Some((last_write, refusal)) = self.refusals.lock().get(&record.run.id)
             && entry.last_write.settled == last_write.settled
         {
-            record.report(Phase::Paused, Some(refusal.to_string()));
+            record.report(Phase::Paused, Some(refusal.reason()));
         }
         record
     }
@@ -305,5 +300,5 @@ pub(crate) fn submission_key(digest: Digest) -> String {
 
 pub(crate) fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Unavailable> {
     serde_json::from_slice(value)
-        .map_err(|error| Unavailable(format!("{key} was written by another release of Baton ({error})")))
+        .map_err(|error| Unavailable::Other(format!("{key} was written by another release of Baton ({error})")))
 }

@@ -10,6 +10,7 @@ use baton_catalog::{Range, Unavailable};
 use baton_mirror::{Header, Position};
 use baton_protocol::{
     checkpoint::{FileName, RunKey},
+    reasons::{Code, Reason},
     record::RunRecord,
     view::{Control, Phase},
 };
@@ -23,7 +24,7 @@ use crate::{
     mirrors::{
         layout::{Changes, ENROLLED, LINEAGE, RUNS},
         lineage::{Lineage, covers},
-        state::{pack, restarted, unpack},
+        state::{pack, unpack},
     },
     old_files::Files,
     registry::{Registry, parse, submission_key},
@@ -84,7 +85,8 @@ async fn await_newer_copies(
     moved_for: &mut BTreeSet<Position>,
 ) -> Result<(), Unavailable> {
     let found = cluster.registry.catalog.read(&[Range::key(LINEAGE), Range::prefix(ENROLLED).keys_only()]).await?;
-    let Lineage { rescued, lost_mirrors: mut unheard, .. } = unpack(&found[0].first().ok_or_else(restarted)?.value)?;
+    let Lineage { rescued, lost_mirrors: mut unheard, .. } =
+        unpack(&found[0].first().ok_or(Unavailable::Restarted)?.value)?;
     // A worker enrols only after its own copy has been rescued.
     found[1].iter().for_each(|entry| _ = unheard.remove(&entry.key[ENROLLED.len()..]));
     if rescued != *moved_for {
@@ -102,7 +104,7 @@ async fn await_newer_copies(
         // Repair goes by the records that this worker has seen.
         cluster.registry.get_many(&Vec::from_iter(std::mem::take(&mut old).into_keys().map(|run| run.id))).await?;
     }
-    cluster.old_files.set(&*cluster.fleet.host.disk, old).await.map_err(|error| Unavailable(error.to_string()))
+    cluster.old_files.set(&*cluster.fleet.host.disk, old).await.map_err(|error| Unavailable::Other(error.to_string()))
 }
 
 /// No old file waits for this worker any more. Gives whether any might have.
@@ -111,14 +113,14 @@ pub(crate) async fn forget(registry: &Registry, name: &str) -> Result<bool, Unav
     let mut lineage: Lineage = unpack(&entry.value)?;
     let was_awaited = lineage.lost_mirrors.remove(name);
     if was_awaited {
-        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;
+        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or(Unavailable::Restarted)?;
     }
     Ok(was_awaited)
 }
 
 async fn rescue(cluster: &Cluster, old: &mut Files, overlooked: Position) -> Result<(), Unavailable> {
     let (Cluster { membership, registry, .. }, local) = (cluster, &cluster.membership.follower.local);
-    let entry = registry.catalog.get(LINEAGE).await?.ok_or_else(restarted)?;
+    let entry = registry.catalog.get(LINEAGE).await?.ok_or(Unavailable::Restarted)?;
     let mut lineage: Lineage = unpack(&entry.value)?;
     if let Some(header @ Header { position: own, .. }) = local.head().await.report.copy
         && !covers(&lineage.rescued, own)
@@ -137,12 +139,12 @@ async fn rescue(cluster: &Cluster, old: &mut Files, overlooked: Position) -> Res
         membership.store_revocations(&membership.known_revocations().await).await?;
         lineage.rescued.insert(own);
         lineage.lost_mirrors.extend(header.rosters().flat_map(|roster| roster.mirrors()).cloned());
-        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or_else(restarted)?;
+        registry.catalog.swap(LINEAGE, Some(entry.revision), pack(&lineage)).await?.ok_or(Unavailable::Restarted)?;
     }
     if !lineage.rescued.is_empty() {
         move_all(cluster, old).await?;
     }
-    covers(&lineage.rescued, overlooked).then_some(()).ok_or_else(restarted)
+    covers(&lineage.rescued, overlooked).then_some(()).ok_or(Unavailable::Restarted)
 }
 
 async fn put_back(registry: &Registry, mut lost: RunRecord, submission: &Bytes) -> Result<(), Unavailable> {
@@ -152,7 +154,7 @@ async fn put_back(registry: &Registry, mut lost: RunRecord, submission: &Bytes) 
         let entry = registry.get(&earlier.run.id).await?;
         if let Some(mut deleted) = entry.live().filter(|it| follows(&lost, it)).cloned() {
             deleted.delete(lost.facts.submitted_at_ms);
-            registry.swap(&entry, deleted).await?.ok_or_else(restarted)?;
+            registry.swap(&entry, deleted).await?.ok_or(Unavailable::Restarted)?;
         }
     }
     loop {
@@ -187,14 +189,15 @@ fn merged_or_held(now: &RunRecord, lost: &RunRecord) -> Option<RunRecord> {
         other.earlier.is_none_or(|_| other.earlier == own.earlier)
             && other.recent.iter().all(|it| own.recent.contains(it))
     };
-    if kept.is_deleted() || (has_all_of(now) && has_all_of(lost)) || kept.reason.as_deref() == Some(LOST_AMENDMENT) {
+    let reason = Some(Reason::new(Code::Recovered, LOST_AMENDMENT));
+    if kept.is_deleted() || (has_all_of(now) && has_all_of(lost)) || kept.reason == reason {
         return record;
     }
     tracing::warn!(run = kept.run.id, "{LOST_AMENDMENT}");
     if kept.control(Control::Pause).is_err() && kept.reason.is_some() {
         return record;
     }
-    Some(RunRecord { reason: Some(LOST_AMENDMENT.into()), ..kept })
+    Some(RunRecord { reason, ..kept })
 }
 
 /// The most versions and the last order that either record of a run has, unless `now` has both.
@@ -223,7 +226,7 @@ fn set_aside(record: &mut RunRecord) {
     record.run.id = format!("{}{:.8}", recovered_prefix(&id), record.facts.submission.to_string());
     if !record.is_stopped() && record.control(Control::Pause).is_ok() {
         let cause = format!("the catalog had lost this run, and another has taken its id {id}");
-        record.reason = Some(format!("recovered: {cause}. `baton resume` goes on").into());
+        record.reason = Some(Reason::new(Code::Recovered, format!("recovered: {cause}. `baton resume` goes on")));
     }
 }
 
@@ -254,13 +257,15 @@ async fn move_files(
     let Some(now) = registry.get(&run.id).await?.record.filter(|_| !recovered.is_empty()) else { return Ok(false) };
     for file in files {
         for record in &recovered {
-            let outcome = match store.handle(Request::Get(run.clone(), *file)).await {
+            let outcome = match store.handle(Request::Get { run: run.clone(), name: *file }).await {
                 _ if store.lists(&record.run, file) => continue,
-                Reply::Contents(bytes) => store.handle(Request::Put(record.run.clone(), *file, bytes)).await,
+                Reply::Contents(bytes) => {
+                    store.handle(Request::Put { run: record.run.clone(), name: *file, contents: bytes }).await
+                }
                 other => other,
             };
             if !matches!(outcome, Reply::Fsynced(_) | Reply::Lacking) {
-                return Err(Unavailable(format!("{file} cannot be copied: {outcome:?}")));
+                return Err(Unavailable::Other(format!("{file} cannot be copied: {outcome:?}")));
             }
         }
         if now.run < *run

@@ -53,7 +53,7 @@ impl Membership {
         if unheard.len() > MAX_CANVASSED || machines(unheard.iter().copied()) < DURABLE_COPIES {
             return false;
         }
-        let request = Request::Revocations(members.len());
+        let request = Request::Revocations { members: members.len() };
         let ask = async |member| (member, timeout(ANSWER_TIMEOUT, fleet.call(member, &request)).await);
         let mut replies = FuturesUnordered::from_iter(unheard.iter().copied().map(ask));
         while let Some((member, reply)) = replies.next().await {

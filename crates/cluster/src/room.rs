@@ -37,7 +37,7 @@ impl Room {
     pub async fn check(self: &Arc<Self>) -> Result<(), Unavailable> {
         let fleet = &self.registry.fleet;
         if fleet.host.disk.is_full() && !fleet.has_room_for_files().await {
-            return Err(Unavailable(
+            return Err(Unavailable::Other(
                 "the workers' disks have no room for another run. Delete runs that are no longer needed".into(),
             ));
         }
@@ -59,7 +59,7 @@ impl Room {
             MOST_CATALOG_BYTES => "",
             _ => ", or give it more disk and raise the workers' BATON_CATALOG_BYTES",
         };
-        Some(Unavailable(format!(
+        Some(Unavailable::Other(format!(
             "the catalog has no room for another run, as it would hold over {} MiB. Delete runs that are no longer needed{or_raise}",
             allowed_bytes >> 20
         )))

@@ -66,7 +66,7 @@ mod tests {
         fn read(&self) -> Read<u32> {
             let (sender, answer) = oneshot::channel();
             self.0.borrow_mut().push(sender);
-            answer.map(|answer| answer.map_err(|_| Unavailable::no_quorum("lost".into()))).boxed()
+            answer.map(|answer| answer.map_err(|_| Unavailable::NoQuorum("lost".into()))).boxed()
         }
     }
 

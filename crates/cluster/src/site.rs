@@ -24,7 +24,7 @@ use crate::{
     mirrors::{
         layout::{RESTORED, SITE},
         lineage::Lineage,
-        state::{Look, restarted},
+        state::Look,
     },
     restoration::to_json,
 };
@@ -108,7 +108,7 @@ impl Membership {
     pub async fn read_copy_identities(&self) -> Result<Vec<String>, Unavailable> {
         self.part_from_original().await?;
         let found = self.registry.get_json::<Site>(SITE).await?.map(|(site, _)| site);
-        let original = self.identity().ok_or_else(restarted)?.to_string();
+        let original = self.identity().ok_or(Unavailable::Restarted)?.to_string();
         let identities = found.into_iter().flat_map(|site| site.ancestors.into_iter().chain([site.identity]));
         Ok(identities.filter(|identity| *identity != original).collect())
     }
@@ -117,7 +117,7 @@ impl Membership {
     pub async fn descent(&self) -> Result<Descent, Unavailable> {
         let site = self.site().await?;
         let (look, lineage) = Look::with(&*self.registry.fleet.catalog, Lineage::ranges()).await?;
-        let newest = look.state.control.confirmed().filter(|_| look.is_open()).ok_or_else(restarted)?;
+        let newest = look.state.control.confirmed().filter(|_| look.is_open()).ok_or(Unavailable::Restarted)?;
         let Lineage { opened_at, rescued, .. } = Lineage::of(&lineage)?;
         Ok(Descent { site: site.number, newest, earlier: &opened_at | &rescued })
     }
@@ -142,7 +142,7 @@ impl Membership {
                 Site { term, ..site }
             }
             found => {
-                let identity = self.identity().ok_or_else(restarted)?.to_string();
+                let identity = self.identity().ok_or(Unavailable::Restarted)?.to_string();
                 let mut site = Site {
                     identity,
                     addresses: given,

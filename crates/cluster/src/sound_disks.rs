@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use baton_host::stalled;
-use baton_protocol::copies::{DURABLE_COPIES, Member};
+use baton_protocol::{
+    copies::{DURABLE_COPIES, Member},
+    reasons::{Code, Reason},
+};
 use futures::{
     StreamExt,
     stream::{self, FuturesUnordered},
@@ -38,7 +41,7 @@ impl Fleet {
     /// Why no run can save, if stalled disks are the cause. Only `other`, of another machine, is asked, unless its disk
     /// or this worker's has stalled. Members that do not answer at all are for the failure detector to judge, so they
     /// alone give no reason.
-    pub async fn lack_of_disks(&self, other: &Member) -> Option<String> {
+    pub async fn lack_of_disks(&self, other: &Member) -> Option<Reason> {
         let members = self.known();
         let _ = timeout(WAVE_GAP, self.health_check(other)).await;
         let culprit = [&self.me, other].into_iter().find(|member| self.has_stalled_disk(member))?;
@@ -58,6 +61,8 @@ impl Fleet {
             }
         }
         let (sound, name, cause) = (machines(sound), &culprit.name, stalled());
-        Some(format!("a checkpoint needs {DURABLE_COPIES} machines, and only {sound} could keep it ({name}: {cause})"))
+        let text =
+            format!("a checkpoint needs {DURABLE_COPIES} machines, and only {sound} could keep it ({name}: {cause})");
+        Some(Reason::new(Code::TooFewDisks, text))
     }
 }

@@ -4,7 +4,11 @@
 use std::sync::Arc;
 
 use baton_catalog::{Range, Unavailable};
-use baton_protocol::{Digest, record::RunRecord};
+use baton_protocol::{
+    Digest,
+    reasons::{Code, Reason},
+    record::RunRecord,
+};
 use baton_store::Store;
 use bytes::Bytes;
 use futures::{FutureExt, future::select_ok};
@@ -45,14 +49,17 @@ impl SubmissionStore {
     }
 
     /// The run's submission, or why it cannot be had.
-    pub async fn load(&self, record: &RunRecord) -> Result<Bytes, String> {
-        if let Some(bytes) = self.read(record.facts.submission).await.map_err(|error| error.to_string())? {
+    pub async fn load(&self, record: &RunRecord) -> Result<Bytes, Reason> {
+        if let Some(bytes) = self.read(record.facts.submission).await.map_err(|error| error.reason())? {
             return Ok(bytes);
         }
         let files = [record.submission_file(), record.large_submission_file()];
         match select_ok(files.map(|file| self.store.get(&record.run, file).boxed())).await {
             Ok((bytes, _)) => Ok(bytes),
-            Err(missing) => Err(format!("no worker in reach has a copy of the submission ({missing})")),
+            Err(missing) => Err(Reason::new(
+                Code::SubmissionOutOfReach,
+                format!("no worker in reach has a copy of the submission ({missing})"),
+            )),
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::Shared;
-use baton_protocol::{Digest, Version, record::RunRecord};
+use baton_protocol::{Digest, Version, reasons::Reason, record::RunRecord};
 
 use crate::lease::{Deposed, Lease};
 
@@ -20,7 +20,7 @@ struct Progress {
     /// The versions whose digests are durable, of those that have not opened.
     durable: BTreeSet<Version>,
     /// Why the last write cannot be confirmed.
-    obstacle: Option<String>,
+    obstacle: Option<Reason>,
 }
 
 impl BatchLog {
@@ -36,7 +36,7 @@ impl BatchLog {
     }
 
     /// What keeps the digests from becoming durable, if the catalog has them.
-    pub fn obstacle(&self) -> Option<String> {
+    pub fn obstacle(&self) -> Option<Reason> {
         self.0.peek(|progress| progress.obstacle.clone())
     }
 

@@ -12,6 +12,7 @@ use baton_protocol::{
     Epoch,
     crashes::CrashLog,
     pause::Condition,
+    reasons::{Code, Reason},
     record::{Coordinator, RunRecord},
     view::Phase,
 };
@@ -28,7 +29,7 @@ use crate::{
     offer, pauses, probation, scale_out, sharding, stalled_disks, standstill,
     timings::Timings,
     unreadable,
-    worker_group::{self, Blocklist, ONE_MACHINE},
+    worker_group::{self, Blocklist, one_machine},
 };
 
 /// The first epoch after a retryable failure begins at once. Each further one that saves nothing waits this much
@@ -243,8 +244,9 @@ pub(crate) async fn coordinate(
             pauses::lack_room(&lease, &submission, worker_group, cause, full_disks, crowd).await;
             return Ok(());
         }
-        if let RetryableFailure::Halted(cause) = &cause {
-            pauses::halt(&lease, cause).await;
+        if let RetryableFailure::Halted(text) | RetryableFailure::OtherRelease(text) = &cause {
+            let code = if matches!(cause, RetryableFailure::Halted(_)) { Code::Halted } else { Code::OtherRelease };
+            pauses::halt(&lease, code, text).await;
             return Ok(());
         }
         // An old batch is likely to be gone for good, and it is a copy that the run should wait for.
@@ -296,7 +298,7 @@ pub(crate) async fn step_down_alone(
 ) -> Result<(), Unavailable> {
     let me = &service.fleet.me.name;
     if service.fleet.is_outage().await? {
-        return step_down(service, entry, record, Some(ONE_MACHINE.into())).await;
+        return step_down(service, entry, record, Some(one_machine())).await;
     } else if record.coordinator.as_ref().is_none_or(|coordinator| coordinator.name != *me) {
         return Ok(());
     }
@@ -310,7 +312,7 @@ pub(crate) async fn step_down(
     service: &CoordinatorService,
     entry: &Entry,
     mut record: RunRecord,
-    reason: Option<String>,
+    reason: Option<Reason>,
 ) -> Result<(), Unavailable> {
     record.coordinator = None;
     if reason.is_some() {

@@ -9,6 +9,7 @@ use std::{
 use baton_protocol::{
     Version,
     checkpoint::{FileName, Head, Segment, VersionOutput},
+    reasons::{Code, Reason},
     record::RunRecord,
 };
 use baton_store::{Evidence, Missing, Unproven};
@@ -91,11 +92,14 @@ impl<'a> Durability<'a> {
             let asked_at = Instant::now();
             let obstacle = match self.evidence.gather(&files).await {
                 Ok(()) => None,
-                Err(Unproven::NotDurable(error)) => Some(error.to_string()),
+                Err(Unproven::NotDurable(error)) => Some(error.reason()),
                 Err(Unproven::Missing(missing))
                     if missing.is_worth_awaiting(*missed_at.get_or_insert_with(Instant::now)) =>
                 {
-                    Some(format!("a saved file is on a disk that does not answer ({missing})"))
+                    Some(Reason::new(
+                        Code::DiskStalled,
+                        format!("a saved file is on a disk that does not answer ({missing})"),
+                    ))
                 }
                 Err(Unproven::Missing(missing)) => return Err(missing),
             };

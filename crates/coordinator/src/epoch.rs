@@ -3,7 +3,14 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use baton_protocol::{Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
+use baton_protocol::{
+    Rank,
+    checkpoint::Head,
+    copies::Member,
+    reasons::{Code, Reason},
+    record::RunRecord,
+    replans::Fallback,
+};
 use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::Submission;
 use futures::{
@@ -15,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     consider,
+    given::lacks_file,
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
@@ -71,7 +79,7 @@ pub(crate) async fn run(
     blocklist: &Blocklist,
     timings: &Timings,
     crash_scope: CrashScope,
-    lack_of_disks: Option<String>,
+    lack_of_disks: Option<Reason>,
 ) -> Outcome {
     let Gathered { ref worker_group, needs_another_coordinator, .. } = *gathered;
     let rank = worker_group
@@ -223,9 +231,9 @@ impl Coordinating<'_> {
         }
     }
 
-    async fn beginning(&self, record: &RunRecord) -> Result<Beginning, String> {
+    async fn beginning(&self, record: &RunRecord) -> Result<Beginning, Reason> {
         let (service, store) = (&self.lease.service, &self.lease.service.store);
-        let explain = |missing| format!("an amendment, or the run's oldest checkpoint, is out of reach ({missing})");
+        let explain = |missing| lacks_file("an amendment, or its oldest checkpoint, is", &missing);
         let replayed = self.lease.replayed.lock().take();
         let (head, replay) = match (record.saved, checkpoint_of(store, record).await) {
             (Some(_), Ok(head)) => (head, None),
@@ -312,7 +320,8 @@ impl Coordinating<'_> {
             if let Some(batch) =
                 self.idle_until().filter(|it| self.lease.stops_after.is_some() && it.unconfirmed.is_none())
             {
-                let reason = format!("the batch in {} is no longer there", batch.folder);
+                let reason =
+                    Reason::new(Code::AwaitingBatch, format!("the batch in {} is no longer there", batch.folder));
                 self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await?;
                 return Err(Outcome::Done);
             }
@@ -352,7 +361,8 @@ impl Coordinating<'_> {
             if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
                 let awaited = if batch.is_of_topic { "the next batch of" } else { "_SUCCESS in" };
                 let reason = format!("waiting for {awaited} {}; other runs have its memory meanwhile", batch.folder);
-                let reason = batch.unconfirmed.clone().map_or(reason, |(_, reason)| reason);
+                let reason =
+                    batch.unconfirmed.clone().map_or(Reason::new(Code::AwaitingBatch, reason), |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
                 return Outcome::Done;
             } else if (has_just_begun || record.saved_version() > before || self.awaits_mending())
@@ -392,7 +402,8 @@ impl Coordinating<'_> {
             }
             let absent = self.loop_end.batches.absent.lock().clone();
             if let Some((replay, batch)) = replay.zip(absent) {
-                let error = format!("the batch in {} is no longer there", batch.folder);
+                let error =
+                    Reason::new(Code::AwaitingBatch, format!("the batch in {} is no longer there", batch.folder));
                 return self.lease.write(|record| replay.give_up(record, batch.arrival(), &error)).await;
             }
         }

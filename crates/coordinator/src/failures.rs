@@ -58,7 +58,7 @@ pub(crate) fn report(fleet: &Arc<Fleet>, lost: impl IntoIterator<Item = Member>)
 pub(crate) async fn hand_over(fleet: &Fleet, record: &RunRecord, placement: Option<Placement>, successor: &Member) {
     tracing::info!(run = record.run.id, to = successor.name, "this machine is unfit, so another is to coordinate");
     let offer = placement.map(|placement| Offer { epoch: record.epoch, placement });
-    if let Ok(true) = fleet.call(successor, &Request::Coordinate(record.run.id.clone(), offer)).await {
+    if let Ok(true) = fleet.call(successor, &Request::Coordinate { id: record.run.id.clone(), offer }).await {
         sleep(TIME_TO_CLAIM).await;
     }
 }
@@ -69,7 +69,10 @@ pub(crate) async fn find_successor(fleet: &Fleet, record: &RunRecord, candidates
     successors
         .sort_by_cached_key(|member| (record.retry_status.unable.contains(&member.name), fleet.is_suspect(member)));
     for successor in successors {
-        if matches!(fleet.call(successor, &Request::Coordinate(record.run.id.clone(), None)).await, Ok(true)) {
+        if matches!(
+            fleet.call(successor, &Request::Coordinate { id: record.run.id.clone(), offer: None }).await,
+            Ok(true)
+        ) {
             return;
         }
     }

@@ -6,6 +6,7 @@ use baton_protocol::{
     Version,
     amendments::{Amendment, Amendments},
     checkpoint::{FileName, Head},
+    reasons::{Code, Reason},
     record::RunRecord,
 };
 use baton_store::{Missing, Store};
@@ -99,4 +100,9 @@ pub async fn first_checkpoint(store: &Store, record: &RunRecord, submission: &Su
 
 fn first_head(record: &RunRecord, submission: &Submission) -> Option<FileName> {
     record.oldest.map(|oldest| oldest.head).or(submission.inheritance.head.map(FileName::irreplaceable))
+}
+
+/// The reason of a run that waits for a file which cannot be computed again. `what` ends with its verb.
+pub(crate) fn lacks_file(what: &str, missing: &Missing) -> Reason {
+    Reason::new(Code::FileOutOfReach, format!("the run lacks a file: {what} out of reach ({missing})"))
 }

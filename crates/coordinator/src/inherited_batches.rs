@@ -31,7 +31,7 @@ impl ParentsDigests {
         for inherited in due {
             while !self.0.contains_key(&inherited.file) {
                 let loaded = lease.service.store.load(&lease.run, &[FileName::irreplaceable(inherited.file)]).await;
-                let explain = |missing| format!("the digests of its parent's batches are out of reach ({missing})");
+                let explain = |missing| crate::given::lacks_file("the digests of its parent's batches are", missing);
                 *reason.lock() = loaded.as_ref().err().map(explain);
                 match loaded {
                     Ok(digests) => drop(self.0.insert(inherited.file, digests)),

@@ -9,6 +9,7 @@ use baton_protocol::{
     amendments::Amendments,
     checkpoint::RunKey,
     real_places::RealPlaces,
+    reasons::Reason,
     record::{RunRecord, Saved},
     view::Phase,
 };
@@ -170,9 +171,9 @@ impl Lease {
 
     /// Returns once the run's record is confirmed. Meanwhile `note` is told why it is not. No write waits for
     /// this, so the lease is still renewed.
-    pub async fn confirm(&self, note: impl Fn(Option<String>)) {
+    pub async fn confirm(&self, note: impl Fn(Option<Reason>)) {
         while let Err(cause) = self.service.registry.confirm(&self.record()).await {
-            note(Some(cause.to_string()));
+            note(Some(cause.reason()));
             sleep(RETRY).await;
         }
         note(None);

@@ -120,15 +120,16 @@ pub struct CoordinatorService {
 
 /// A call to a worker as a possible coordinator. The answer is yes or no.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Request {
     /// Coordinate the run with this id, if no one does. The answer is whether the worker will try.
-    Coordinate(String, Option<Offer>),
+    Coordinate { id: String, offer: Option<Offer> },
     /// Whether the worker is coordinating the run with this id.
-    Coordinates(String),
+    Coordinates { id: String },
     /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
-    IsAtWork(RunTag),
+    IsAtWork { tag: RunTag },
     /// As `Coordinate`, for a run that has had no epoch. It brings the run's entry and its submission.
-    Begin(String, Offer, SentEntry, Bytes),
+    Begin { id: String, offer: Offer, entry: SentEntry, submission: Bytes },
 }
 
 impl Rpc for Request {
@@ -158,18 +159,18 @@ impl CoordinatorService {
     /// Answers another worker.
     pub async fn answer(self: &Arc<Self>, request: Request) -> bool {
         match request {
-            Request::Coordinate(..) | Request::Begin(..) if !self.fleet.takes_work() => false,
-            Request::Coordinate(id, offer) => {
+            Request::Coordinate { .. } | Request::Begin { .. } if !self.fleet.takes_work() => false,
+            Request::Coordinate { id, offer } => {
                 takeover::accept(self, &id, offer);
                 true
             }
-            Request::Begin(id, offer, entry, submission) => {
+            Request::Begin { id, offer, entry, submission } => {
                 self.submissions.receive(&submission);
                 takeover::take_up(self, &id, Some(offer), self.registry.received(entry));
                 true
             }
-            Request::Coordinates(id) => self.tasks.is_coordinating(&id),
-            Request::IsAtWork(run) => quarantine::is_at_work(self, run),
+            Request::Coordinates { id } => self.tasks.is_coordinating(&id),
+            Request::IsAtWork { tag: run } => quarantine::is_at_work(self, run),
         }
     }
 }

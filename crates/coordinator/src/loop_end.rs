@@ -14,6 +14,7 @@ use baton_protocol::{
     checkpoint::Head,
     failure::Failure,
     ledger::{Finish, Ledger},
+    reasons::{Code, Reason},
     record::{RunRecord, Saved},
     view::Phase,
 };
@@ -36,7 +37,7 @@ use crate::{
     topics::{Opening, Topics},
     unreadable,
     work_stealing::SplitPool,
-    worker_group::{ONE_MACHINE, Shortage},
+    worker_group::{Shortage, one_machine},
 };
 
 const SAVED_POLL: Duration = Duration::from_millis(10);
@@ -64,7 +65,7 @@ pub(crate) struct LoopEnd {
     /// The epoch's first version, if that is one such. No version then reads what the epoch prepares.
     pub(crate) outdated_first: Mutex<Option<Version>>,
     /// Why that input cannot be read.
-    pub(crate) unrefreshed: Mutex<Option<String>>,
+    pub(crate) unrefreshed: Mutex<Option<Reason>>,
     /// The first that was reported.
     retryable_failure: Shared<Option<(Rank, RetryableFailure)>>,
     /// The earliest version that needs a column which the plan left out, and who reported it.
@@ -72,13 +73,13 @@ pub(crate) struct LoopEnd {
     /// For each version, the first read that has failed and has not been looked into, and who reported it.
     doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
     /// Why nothing can be saved, if that is so: for each worker that cannot store its files, and for the saver.
-    obstacles: Mutex<BTreeMap<Option<Rank>, String>>,
+    obstacles: Mutex<BTreeMap<Option<Rank>, Reason>>,
     hindrances: Mutex<Hindrances>,
     pub(crate) shortage: Mutex<Option<Shortage>>,
     /// Why nothing could be saved, if too many disks have stalled.
-    pub(crate) stalled_disks: Mutex<Option<String>>,
+    pub(crate) stalled_disks: Mutex<Option<Reason>>,
     /// The batch of a stream that the next version waits for.
-    awaited: Mutex<Option<String>>,
+    awaited: Mutex<Option<Reason>>,
 }
 
 impl LoopEnd {
@@ -233,7 +234,7 @@ impl LoopEnd {
     }
 
     /// Notes why a worker cannot store its files, or that it can again. `None` stands for the saver.
-    pub(crate) fn note_obstacle(&self, writer: Option<Rank>, obstacle: Option<String>) {
+    pub(crate) fn note_obstacle(&self, writer: Option<Rank>, obstacle: Option<Reason>) {
         let mut obstacles = self.obstacles.lock();
         match obstacle {
             Some(obstacle) => obstacles.insert(writer, obstacle),
@@ -252,7 +253,7 @@ impl LoopEnd {
     pub(crate) fn report(&self, record: &mut RunRecord) {
         let (left_out, one_machine) = match self.shortage.lock().clone() {
             Some(Shortage::LeftOut(reason)) => (Some(reason), None),
-            Some(Shortage::OneMachine) => (None, Some(ONE_MACHINE.to_owned())),
+            Some(Shortage::OneMachine) => (None, Some(one_machine())),
             None => (None, None),
         };
         let one_machine = one_machine.or(self.stalled_disks.lock().clone());
@@ -266,14 +267,14 @@ impl LoopEnd {
                 let phase = if awaited.is_some() { Phase::Running } else { record.retry_status.phase() };
                 let mut reason = hindrance.map(|it| it.reason).or(awaited).or(record.retry_status.reason());
                 if *self.is_replaying.lock() {
-                    let detail = reason.map(|reason| format!("; {reason}")).unwrap_or_default();
-                    reason = Some(format!("saved versions are out of reach, and are being computed again{detail}"));
+                    let replay = "saved versions are out of reach, and are being computed again";
+                    reason = Some(Reason::new(Code::VersionsOutOfReach, replay).and(reason));
                 }
                 let probation = "a worker crashed while it was at work, so it is being tried on one worker";
-                let left_out = record.suspicion.probation.as_ref().map(|_| probation.to_owned()).or(left_out);
-                let reason = match (reason, left_out) {
-                    (Some(reason), Some(left_out)) => Some(format!("{reason}; {left_out}")),
-                    (reason, left_out) => reason.or(left_out),
+                let probation = record.suspicion.probation.as_ref().map(|_| Reason::new(Code::OnProbation, probation));
+                let reason = match reason {
+                    Some(reason) => Some(reason.and(probation.or(left_out))),
+                    None => probation.or(left_out),
                 };
                 record.report(phase, reason);
             }
@@ -380,7 +381,7 @@ impl Feedback for LoopEnd {
         self.split_pool.take(stage, wave, rank)
     }
 
-    fn obstacle(&self, reporter: Rank, obstacle: Option<String>) {
+    fn obstacle(&self, reporter: Rank, obstacle: Option<Reason>) {
         self.note_obstacle(Some(reporter), obstacle);
     }
 

@@ -31,7 +31,7 @@ pub(crate) async fn find_outreached(
             let mut others = Vec::from_iter((0..worker_group.len()).filter(|&other| other != rank));
             others.sort_by_cached_key(|other| (now.contains(other), fleet.host.runtime.random()));
             let others = others.into_iter().take(COMPARED).map(|other| worker_group[other].clone()).collect();
-            if let Ok(Reply::Yes) = fleet.call(&worker_group[rank], &Request::IsOutreached(others)).await
+            if let Ok(Reply::Yes) = fleet.call(&worker_group[rank], &Request::IsOutreached { others }).await
                 && loop_end.obstructed().iter().any(|writer| writer.unwrap_or(coordinator) == rank)
             {
                 // It is replaced just as one that cannot read an input is.

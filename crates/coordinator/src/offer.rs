@@ -83,8 +83,8 @@ async fn make_offer(
         return false;
     };
     let request = match service.submissions.sent(record).filter(|_| record.epoch == 0) {
-        Some(submission) => Request::Begin(id.clone(), offer.clone(), entry.sent(), submission),
-        None => Request::Coordinate(id.clone(), Some(offer.clone())),
+        Some(submission) => Request::Begin { id: id.clone(), offer: offer.clone(), entry: entry.sent(), submission },
+        None => Request::Coordinate { id: id.clone(), offer: Some(offer.clone()) },
     };
     let time_limit = baton_scheduler::time_limit(&service.fleet, &submission.demand);
     let reply = timeout(time_limit, service.fleet.call(&coordinator, &request)).await;

@@ -17,7 +17,7 @@ impl OtherPlans {
     /// Asks all workers of an epoch, one of which has made another plan. A call that fails says nothing of a worker's
     /// release: it may only be starting.
     pub async fn find(&self, fleet: &Fleet, executor: &Executor) {
-        let question = Request::AgreesOnPlan(executor.start.fence, executor.plan_digest());
+        let question = Request::AgreesOnPlan { fence: executor.start.fence, plan: executor.plan_digest() };
         let ask = async |member: &Member| {
             if let Ok(Reply::No) = fleet.call(member, &question).await {
                 self.0.lock().insert(member.name.clone(), member.life);

@@ -12,6 +12,7 @@ use baton_protocol::{
     bounds::MAX_RUN_WORKERS,
     copies::Member,
     pause::{Condition, Shortfall, lost_versions},
+    reasons::{Code, Reason},
     record::RunRecord,
     replans::Lack,
     scale_out::Width,
@@ -29,7 +30,7 @@ use crate::{
     old_batches::{Unconfirmed, copy_here},
     replay::checkpoint_of,
     streams,
-    worker_group::{self, Blocklist, ONE_MACHINE},
+    worker_group::{self, Blocklist, one_machine},
 };
 
 /// More room may still be too little, and a run that fills the disks itself finds room as soon as it has paused. So each
@@ -55,7 +56,7 @@ impl Crowd {
         // A fallback for lack of time says nothing of room, however long ago it began.
         let fell_for_room = matches!(record.replans.lack_after(Lack::Room("".into()), 0), Lack::Room(_));
         let has_missed_a_plan = !self.has_asked && record.replans.fallback().is_some() && fell_for_room;
-        let held = match ask(&lease.service, reporter, Request::HeldByOthers(record.tag())).await {
+        let held = match ask(&lease.service, reporter, Request::HeldByOthers { tag: record.tag() }).await {
             Some(Reply::Bytes(held)) if held > 0 || !has_missed_a_plan => held,
             // Who cannot say that the run was alone must not keep it paused.
             _ => u64::MAX,
@@ -118,11 +119,12 @@ pub(crate) async fn lack_room(
 }
 
 /// Ends an epoch whose evaluation has crashed or has taken too long.
-pub(crate) async fn halt(lease: &Lease, cause: &str) {
+pub(crate) async fn halt(lease: &Lease, code: Code, cause: &str) {
     let unconfirmed = lease.old_batches.unconfirmed();
     let change = |record: &mut RunRecord| match record.missing {
         Some(_) => give_up_replay(record, Condition::Halted, &format!("halted: {cause}"), unconfirmed.as_ref()),
-        None => record.pause_until(Condition::Halted, format!("halted: {cause}. `baton resume` tries again")),
+        None => record
+            .pause_until(Condition::Halted, Reason::new(code, format!("halted: {cause}. `baton resume` tries again"))),
     };
     let _ = lease.write(change).await;
 }
@@ -186,7 +188,7 @@ pub(crate) async fn review(
     }
     record.lift_pause();
     if is_alone && service.fleet.is_outage().await? {
-        record.report(Phase::Paused, Some(ONE_MACHINE.into()));
+        record.report(Phase::Paused, Some(one_machine()));
     }
     service.registry.swap(entry, record).await.map(|_| true)
 }
@@ -256,7 +258,7 @@ async fn has_more_room(
         return true;
     }
     if let Some((name, held)) = &shortfall.crowded {
-        let reply = ask_by_name(name, Request::HeldByOthers(record.tag())).await;
+        let reply = ask_by_name(name, Request::HeldByOthers { tag: record.tag() }).await;
         if !matches!(reply, Some(Reply::Bytes(now)) if now > held / 2) {
             return true;
         }

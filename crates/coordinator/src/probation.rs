@@ -29,7 +29,7 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 /// A kill for lack of memory is reported only after a restart. By then another epoch has begun, whose jobs may be
 /// killing a second worker. That is the second trial, and a third must not begin beside it.
 pub(crate) async fn await_last_epoch(fleet: &Fleet, record: &RunRecord, log: &CrashLog) {
-    let (members, question) = (fleet.known(), Request::IsAtWork(record.tag()));
+    let (members, question) = (fleet.known(), Request::IsAtWork { tag: record.tag() });
     let crashes = log.against(record.tag()).map(|evidence| evidence.crashes).unwrap_or_default();
     let await_worker = async |member: &Member| {
         // One that has reported its crash and has not been restarted has nothing more to tell.

@@ -10,6 +10,7 @@ use baton_protocol::{
     Version,
     checkpoint::{FileName, RunKey},
     ledger::Ledger,
+    reasons::{Code, Reason},
     record::RunRecord,
     refreshes::{Refresh, Refreshes},
 };
@@ -69,7 +70,9 @@ async fn fix_anew(lease: &Lease, loop_end: &LoopEnd, version: Version) -> Refres
             return refreshed;
         }
         let reply = fleet.call(&fleet.me, &request).await.unwrap_or_else(|error| Err(error.to_string()));
-        let explain = |cause| format!("an input cannot be refreshed for version {version}: {cause}");
+        let explain = |cause| {
+            Reason::new(Code::RefreshFailed, format!("an input cannot be refreshed for version {version}: {cause}"))
+        };
         *loop_end.unrefreshed.lock() = reply.as_ref().err().map(explain);
         if let Ok(refreshed) = reply {
             return refreshed;
@@ -84,7 +87,7 @@ async fn fix_anew(lease: &Lease, loop_end: &LoopEnd, version: Version) -> Refres
 
 impl CoordinatorService {
     /// The run's newest submission that is not for a later version. This one must not be before its oldest checkpoint.
-    pub async fn submission_at(&self, record: &RunRecord, version: Version) -> Result<Arc<Submission>, String> {
+    pub async fn submission_at(&self, record: &RunRecord, version: Version) -> Result<Arc<Submission>, Reason> {
         let lists = lists(&self.store, record, version).await.map_err(out_of_reach)?;
         let until_then = lists.iter().flat_map(|(_, list)| &list.recent).filter(|it| it.shown.version <= version);
         match until_then.max_by_key(|it| it.shown.version).map(|it| it.submission) {
@@ -94,7 +97,7 @@ impl CoordinatorService {
     }
 
     /// That of a [`Refresh`].
-    pub async fn refreshed_submission(&self, run: &RunKey, file: FileName) -> Result<Arc<Submission>, String> {
+    pub async fn refreshed_submission(&self, run: &RunKey, file: FileName) -> Result<Arc<Submission>, Reason> {
         self.submissions.load_from(file.digest, async { self.store.get(run, file).await.map_err(out_of_reach) }).await
     }
 
@@ -104,7 +107,7 @@ impl CoordinatorService {
         run: &RunKey,
         refreshes: &[Refresh],
         base: Version,
-    ) -> Result<Vec<FileName>, String> {
+    ) -> Result<Vec<FileName>, Reason> {
         let mut files = Vec::new();
         for refresh in Vec::from_iter(refreshes.iter().filter(|it| !it.submission.has_expired(base))) {
             files.push(refresh.submission);
@@ -151,6 +154,6 @@ pub(crate) async fn lists(
     Ok(lists)
 }
 
-fn out_of_reach(missing: Missing) -> String {
-    format!("a refreshed input is out of reach ({missing})")
+fn out_of_reach(missing: Missing) -> Reason {
+    Reason::new(Code::RefreshOutOfReach, format!("a refreshed input is out of reach ({missing})"))
 }

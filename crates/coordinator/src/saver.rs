@@ -346,7 +346,7 @@ impl<'a> Saver<'a> {
     async fn make_durable(&mut self) {
         let (service, run) = (&self.lease.service, &self.lease.run);
         let (lease, loop_end) = (self.lease, self.loop_end);
-        let note = |error: NotDurable| loop_end.note_obstacle(None, Some(error.to_string()));
+        let note = |error: NotDurable| loop_end.note_obstacle(None, Some(error.reason()));
         let put = async |(name, contents): (FileName, Contents)| {
             let pieces = contents.clone();
             let whole = compute_if_large(lease, contents.bytes_to_join(), move || pieces.join()).await;
@@ -361,7 +361,7 @@ impl<'a> Saver<'a> {
             let failed: Vec<_> = stream::iter(puts).buffer_unordered(at_once).collect().await;
             let (errors, unwritten): (Vec<_>, _) = failed.into_iter().flatten().unzip();
             self.unwritten = unwritten;
-            self.loop_end.note_obstacle(None, errors.first().map(ToString::to_string));
+            self.loop_end.note_obstacle(None, errors.first().map(NotDurable::reason));
             if errors.is_empty() {
                 return;
             }

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use baton_cluster::Fleet;
-use baton_protocol::copies::Member;
+use baton_protocol::{copies::Member, reasons::Reason};
 use tokio::time::sleep;
 
 use crate::{lease::Lease, loop_end::LoopEnd};
@@ -13,7 +13,7 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 
 /// The first look, before the epoch is claimed. It calls no one, unless a stalled disk has been found in the
 /// `worker_group` while that was gathered.
-pub(crate) async fn first_look(fleet: &Fleet, worker_group: &[Member]) -> Option<String> {
+pub(crate) async fn first_look(fleet: &Fleet, worker_group: &[Member]) -> Option<Reason> {
     let other = other_machine(fleet, worker_group)?;
     [&fleet.me, other].into_iter().find(|member| fleet.has_stalled_disk(member))?;
     fleet.lack_of_disks(other).await

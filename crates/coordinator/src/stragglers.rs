@@ -109,7 +109,10 @@ async fn efforts(fleet: &Fleet, start: &Start) -> Option<Vec<Effort>> {
 /// Copies each from the first worker to the second. Gives for each whether its rows have arrived.
 pub(crate) async fn copy(fleet: &Fleet, start: &Start, moves: Vec<(Rank, Rank, Movable)>) -> Vec<bool> {
     let copy = async |(from, to, part): (Rank, Rank, Movable)| {
-        matches!(fleet.call(&start.worker_group[to], &Request::Adopt(start.fence, from, part)).await, Ok(Reply::Yes))
+        matches!(
+            fleet.call(&start.worker_group[to], &Request::Adopt { fence: start.fence, owner: from, part }).await,
+            Ok(Reply::Yes)
+        )
     };
     join_all(moves.into_iter().map(copy).collect::<Vec<_>>()).await
 }

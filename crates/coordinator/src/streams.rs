@@ -17,6 +17,7 @@ use baton_protocol::{
     batch_digests::BatchDigest,
     cuts::TopicCut,
     pause::Condition,
+    reasons::{Code, Reason},
     record::RunRecord,
 };
 use baton_runtime::{Body, Executor, Fault, Piece, Work};
@@ -76,7 +77,7 @@ pub(crate) struct AbsentBatch {
     pub version: Version,
     pub folder: String,
     /// If it has arrived, and too few machines confirm it: since when, and who is waited for.
-    pub unconfirmed: Option<(Instant, String)>,
+    pub unconfirmed: Option<(Instant, Reason)>,
     /// Whether it is that of a Kafka topic, whose time has yet to come.
     pub is_of_topic: bool,
 }
@@ -88,7 +89,7 @@ impl AbsentBatch {
 
     /// The pause, if machines have been too few for longer than one takes to restart. A pause lets any worker end the
     /// wait, which matters if it is the coordinator that is cut off from most.
-    pub fn overdue_vote(self) -> Option<(Condition, String)> {
+    pub fn overdue_vote(self) -> Option<(Condition, Reason)> {
         let (_, reason) = self.unconfirmed.filter(|(since, _)| since.elapsed() >= VOTE_PATIENCE)?;
         Some((Condition::Vote { input: self.input, version: self.version }, reason))
     }
@@ -138,7 +139,7 @@ pub(crate) async fn await_batches(
     submission: &Submission,
     known: &Batches,
     version: Version,
-    reason: &Mutex<Option<String>>,
+    reason: &Mutex<Option<Reason>>,
 ) -> Result<Vec<Vec<File>>, Fault> {
     let inputs = &executor.plan.graph.inputs;
     let mut batches = vec![Vec::new(); inputs.len()];
@@ -183,13 +184,13 @@ pub(crate) async fn await_batches(
                 Arrival::Awaited => awaited.push(input),
                 Arrival::Unconfirmed(why) => {
                     awaited.insert(0, input);
-                    unconfirmed = Some(why);
+                    unconfirmed = Some(Reason::new(Code::InputUnconfirmed, why));
                 }
             }
         }
         unconfirmed_since = unconfirmed.as_ref().map(|_| unconfirmed_since.unwrap_or_else(Instant::now));
         let incomplete = awaited.first().map(|input| format!("waiting for _SUCCESS in {}", folder(input)));
-        *reason.lock() = unconfirmed.clone().or(incomplete);
+        *reason.lock() = unconfirmed.clone().or(incomplete.map(|text| Reason::new(Code::AwaitingBatch, text)));
         if asking == Asking::Always || awaited.is_empty() {
             let unconfirmed = unconfirmed_since.zip(unconfirmed);
             *known.absent.lock() = awaited.first().map(|&input| AbsentBatch {
@@ -256,7 +257,7 @@ pub(crate) async fn has_arrived(
         Ok(Arrival::Unconfirmed(reason)) => {
             // A worker that is cut off would name all others.
             if version > record.saved_version() && reaches_second_machine(&service.fleet).await {
-                record.pause_until(Condition::Vote { input, version }, reason);
+                record.pause_until(Condition::Vote { input, version }, Reason::new(Code::InputUnconfirmed, reason));
             }
             false
         }
@@ -284,12 +285,12 @@ pub(crate) fn digest_of(batches: &[Vec<File>]) -> Digest {
     Digest::of_parts(batches.iter().map(|files| baton_connectors::identity(files).to_le_bytes()))
 }
 
-async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, reason: &Mutex<Option<String>>) -> T {
+async fn explain_if_slow<T>(pinning: impl Future<Output = T>, folder: String, reason: &Mutex<Option<Reason>>) -> T {
     let mut pinning = pin!(pinning);
     if let Ok(pinned) = timeout(SLOW_LISTING, &mut pinning).await {
         return pinned;
     }
-    *reason.lock() = Some(format!("the data root is slow to say what is in {folder}"));
+    *reason.lock() = Some(Reason::new(Code::InputSlow, format!("the data root is slow to say what is in {folder}")));
     pinning.await
 }
 
@@ -357,7 +358,7 @@ pub(crate) fn pin_ahead(
 fn announce(executor: &Arc<Executor>, version: Version, batches: &[Vec<File>]) {
     for (rank, work) in share_out_batches(executor, version, batches, None).into_iter().enumerate() {
         if !work.stages.is_empty() {
-            executor.send(rank, Body::ReadAhead(version, work));
+            executor.send(rank, Body::ReadAhead { version, work });
         }
     }
 }

@@ -132,7 +132,7 @@ async fn vacancy(service: &CoordinatorService, id: &str, entry: &Entry) -> Resul
         unreadable::let_others_go_first(&service.fleet, &record).await;
         return Ok(Some(record.epoch));
     };
-    let (question, since) = (Request::Coordinates(id.into()), Instant::now());
+    let (question, since) = (Request::Coordinates { id: id.into() }, Instant::now());
     loop {
         let ask = service.fleet.call_at(&coordinator.name, &coordinator.address, &question);
         let mut silent = Vec::new();

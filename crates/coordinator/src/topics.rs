@@ -11,6 +11,7 @@ use baton_protocol::{
     Version,
     checkpoint::{FileName, Head, VersionOutput},
     cuts::TopicCut,
+    reasons::{Code, Reason},
     record::RunRecord,
 };
 use baton_runtime::Fault;
@@ -44,7 +45,7 @@ pub(crate) struct Opening<'a> {
     pub lease: &'a Lease,
     pub submission: &'a Submission,
     pub known: &'a Batches,
-    pub reason: &'a Mutex<Option<String>>,
+    pub reason: &'a Mutex<Option<Reason>>,
     pub version: Version,
 }
 
@@ -88,7 +89,7 @@ impl Topics {
                     cuts = inherited;
                     break;
                 }
-                Err(missing) => *reason.lock() = Some(format!("its parent's cuts are out of reach ({missing})")),
+                Err(missing) => *reason.lock() = Some(crate::given::lacks_file("its parent's cuts are", &missing)),
             }
             sleep(RETRY_GAP).await;
         }
@@ -121,8 +122,10 @@ impl Topics {
             match timeout(time_left + SLOW_CUT, &mut next).await {
                 Ok(cut) => cut,
                 Err(_) => {
-                    *reason.lock() =
-                        Some(format!("waiting for the brokers of {topic}, or for a transaction that is open there"));
+                    *reason.lock() = Some(Reason::new(
+                        Code::AwaitingBrokers,
+                        format!("waiting for the brokers of {topic}, or for a transaction that is open there"),
+                    ));
                     next.await
                 }
             }

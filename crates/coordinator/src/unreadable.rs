@@ -8,7 +8,12 @@ use std::{convert::Infallible, ops::ControlFlow, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_connectors::InputError;
-use baton_protocol::{copies::Member, pause::Condition, record::RunRecord};
+use baton_protocol::{
+    copies::Member,
+    pause::Condition,
+    reasons::{Code, Reason},
+    record::RunRecord,
+};
 use tokio::time::sleep;
 
 use crate::{failures, lease::Lease, old_batches};
@@ -37,7 +42,7 @@ pub(crate) async fn await_original(lease: &Lease, input: &str, error: &InputErro
                   after `baton resume`";
     let pause = |record: &mut RunRecord| match record.missing {
         Some(_) => record.give_up_replay(Condition::Input, &error),
-        None => record.pause_until(Condition::Input, format!("{error}. {advice}")),
+        None => record.pause_until(Condition::Input, Reason::new(Code::InputMissing, format!("{error}. {advice}"))),
     };
     let _ = lease.write(pause).await;
     std::future::pending().await

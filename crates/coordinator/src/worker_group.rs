@@ -13,6 +13,7 @@ use baton_protocol::{
     admission::WorkerRing,
     copies::{DURABLE_COPIES, Member},
     partial_partitions::workers_to_exclude,
+    reasons::{Code, Reason},
     scale_out::Width,
 };
 use baton_runtime::RetryableFailure;
@@ -36,8 +37,11 @@ const BLAME_TIME: Duration = Duration::from_secs(30);
 const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
 /// A worker gets only this long to answer if another of its machine has just been lost.
 const NEIGHBOUR_TIMEOUT: Duration = Duration::from_millis(300);
+
 /// A worker may say this only if [`Fleet::is_outage`].
-pub(crate) const ONE_MACHINE: &str = "too few workers: a run needs two machines to be saved, and only one is in reach";
+pub(crate) fn one_machine() -> Reason {
+    Reason::new(Code::TooFewWorkers, "too few workers: a run needs two machines to be saved, and only one is in reach")
+}
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
 /// machine's own fault.
@@ -85,6 +89,7 @@ impl Blocklist {
             RetryableFailure::Missing(_)
             | RetryableFailure::NoRoom(_)
             | RetryableFailure::Halted(_)
+            | RetryableFailure::OtherRelease(_)
             | RetryableFailure::PrunedColumn
             | RetryableFailure::UnbrokenTie
             | RetryableFailure::UntrackedError
@@ -139,7 +144,7 @@ pub(crate) struct Gathered {
     /// The workers that were asked and did not answer, as they were listed before that.
     pub absent: Vec<Member>,
     /// What to tell the user, if there are too few workers and some machines were left out for their failures.
-    pub left_out: Option<String>,
+    pub left_out: Option<Reason>,
     /// Who should rather coordinate, if this worker stops, its machine keeps failing or its disk does not answer.
     pub successor: Option<Member>,
 }
@@ -148,7 +153,7 @@ pub(crate) struct Gathered {
 #[derive(Clone)]
 pub(crate) enum Shortage {
     /// Machines that keep failing are left out.
-    LeftOut(String),
+    LeftOut(Reason),
     /// No other machine answers, so the epoch can work but not save.
     OneMachine,
 }
@@ -323,7 +328,8 @@ async fn ask_in_turn(
     // These have answered, so they are not lost.
     let mut stalled = Vec::from_iter(absent.extract_if(.., |member| fleet.has_stalled_disk(member)));
     stalled.retain(|member| !worker_group.contains(member));
-    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).or_else(|| stalled_reason(&stalled));
+    let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).map(|it| Reason::new(Code::MachineLeftOut, it));
+    let left_out = left_out.or_else(|| stalled_reason(&stalled));
     let left_out = left_out.filter(|_| worker_group.len() < wanted);
     let is_stopping = |member: &Member| member.name == fleet.me.name && !fleet.takes_work() && !fleet.is_draining();
     let unfitness = |member: &Member| (is_stopping(member), fleet.has_stalled_disk(member), failures(member));
@@ -348,12 +354,13 @@ async fn ask_in_turn(
     })
 }
 
-fn stalled_reason(stalled: &[Member]) -> Option<String> {
+fn stalled_reason(stalled: &[Member]) -> Option<Reason> {
     let (Member { name, .. }, others) = stalled.split_first()?;
-    Some(match others.len() {
+    let text = match others.len() {
         0 => format!("{name} is left out, as its disk does not answer"),
         more => format!("{name} and {more} more are left out, as their disks do not answer"),
-    })
+    };
+    Some(Reason::new(Code::DiskStalled, text))
 }
 
 /// The machines that these workers are on.

@@ -37,7 +37,7 @@ impl Worker {
         let graph = self.graph_of(&run.submission).await?;
         check_owner(&run.record, terms.owner.as_deref())?;
         // A refreshed input may have lost a column.
-        let current = parts.coordinator.submission_at(&run.record, Version::MAX).await.map_err(Refusal::Unavailable)?;
+        let current = parts.coordinator.submission_at(&run.record, Version::MAX).await?;
         let checked = current.state_rows(&parts.plans, self.turn(), (&request.table, &request.rows));
         let newest = async {
             let read = Read { from: None, sinks: false, wait_ms: 0 };

@@ -79,7 +79,7 @@ impl Worker {
             let entry = self.parts.registry.get(&run.id).await.map_err(unavailable)?;
             let record = entry.live().filter(|record| record.submission_file() == name);
             let record = record.ok_or_else(|| lost(&run.id, "it has been deleted".into()))?;
-            self.while_it_fits(self.parts.stored_submissions.load(record)).await?
+            self.while_it_fits(self.parts.stored_submissions.load(record)).await?.map_err(|reason| reason.to_string())
         } else {
             self.or_replay(run, self.while_it_fits(self.parts.store.get(run, name)).await?).await
         };
@@ -125,7 +125,7 @@ impl Worker {
     /// By the names in the record and in its files, so that a backup which lacks one is known to.
     async fn list_files(&self, record: &RunRecord) -> Result<BTreeSet<FileName>, String> {
         let (store, coordinator, base) = (&self.parts.store, &self.parts.coordinator, record.base_version());
-        let submission = coordinator.submission_at(record, base).await?;
+        let submission = coordinator.submission_at(record, base).await.map_err(|reason| reason.to_string())?;
         let mut files = BTreeSet::from([record.submission_file()]);
         // No replay makes an error's full message again. Without it a status has the summary, and says so.
         // Only a preview needs the other.
@@ -138,7 +138,8 @@ impl Worker {
         let own = refreshes_from(store, record, base).await;
         for refreshes in [own, inherited_refreshes(store, &record.run, &submission).await] {
             let refreshes = refreshes.map_err(|missing| missing.to_string())?;
-            files.extend(coordinator.files_of_refreshes(&record.run, &refreshes, base).await?);
+            let refreshed = coordinator.files_of_refreshes(&record.run, &refreshes, base).await;
+            files.extend(refreshed.map_err(|reason| reason.to_string())?);
         }
         if let Some(saved) = record.saved {
             files.extend(self.or_replay(&record.run, store.files_of(&record.run, saved.head).await).await?);

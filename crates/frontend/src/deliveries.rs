@@ -149,7 +149,7 @@ async fn confirmed_report(parts: &Parts, connection: &str, uid: Digest) -> Resul
     match live_writer(parts, &report).await {
         Ok(()) if report.retry_status.is_none() => {}
         Err(silence) if report.delivered.contains_key(&uid.to_string()) || is_full(&report) => {
-            return Err(Unavailable(silence));
+            return Err(Unavailable::Other(silence));
         }
         // It claims nothing that would need to be confirmed.
         _ => return Ok(report),
@@ -168,12 +168,12 @@ async fn ask_database(
     report: &Report,
     uids: Vec<Digest>,
 ) -> Result<Result<BTreeMap<String, Progress>, String>, Unavailable> {
-    let sink_writer = writer_of(parts, report).await.map_err(Unavailable)?;
+    let sink_writer = writer_of(parts, report).await.map_err(Unavailable::Other)?;
     let reply = parts.fleet.call(&sink_writer, &ProgressRequest { connection: connection.into(), uids }).await;
     match reply.unwrap_or_else(|error| ProgressReply::Unasked(error.to_string())) {
         ProgressReply::Asked(found) => Ok(found),
         ProgressReply::Unasked(cause) => {
-            Err(Unavailable(format!("{} has not asked the database: {cause}", sink_writer.name)))
+            Err(Unavailable::Other(format!("{} has not asked the database: {cause}", sink_writer.name)))
         }
     }
 }
@@ -272,6 +272,7 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         saved_version: 2,
         oldest_version: 1,
         reason: None,
+        reason_code: None,
         place: None,
         iterations: Some(2),
         epoch: Some(1),

@@ -43,11 +43,7 @@ async fn plan_of(worker: &Worker, record: &RunRecord, reading: &Reading) -> Resu
     let plan = match executor {
         Some(executor) => Some(executor.plan.clone()),
         None => {
-            let submission = parts
-                .coordinator
-                .submission_at(record, record.reached_version() + 1)
-                .await
-                .map_err(Refusal::Unavailable)?;
+            let submission = parts.coordinator.submission_at(record, record.reached_version() + 1).await?;
             let definition = parts.plans.to_describe(worker.turn(), &submission.definition).await?;
             let (_one_at_a_time, turn, account) = (worker.planning.lock().await, worker.turn(), worker.account());
             match parts.plans.plan(turn, &account, &definition, reading.sizing, &reading.revision).await {

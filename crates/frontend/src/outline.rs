@@ -14,7 +14,7 @@ impl Worker {
         let parts = &self.parts;
         let entry = parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.existing(&entry, id).await?;
-        Ok(parts.submissions.load(record).await.map_err(Refusal::Unavailable)?.tables.clone())
+        Ok(parts.submissions.load(record).await?.tables.clone())
     }
 
     /// For each state table, its links with the sink at this position. A workflow that no longer compiles has none.
@@ -25,7 +25,7 @@ impl Worker {
         if record.facts.submission.to_string() != uid {
             return Err(Refusal::Unavailable(format!("run {id} has just been replaced")));
         }
-        let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let submission = parts.submissions.load(record).await?;
         let Some(graph) = self.graph_to_describe(&submission.definition).await? else {
             return Ok(vec![Vec::new(); submission.tables.state.len()]);
         };

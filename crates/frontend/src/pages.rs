@@ -82,7 +82,7 @@ impl Worker {
             }
 
             self.reserve(id, PAGE_BYTES).await?;
-            let submission = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            let submission = parts.submissions.load(record).await?;
             let search_began = *search_began.get_or_insert_with(Instant::now);
             let (outputs, visible) = join(self.versions_from(record, from), parts.registry.visible(record)).await;
             let (mut outputs, visible) = (outputs?, visible.map_err(unavailable)?);
@@ -153,6 +153,7 @@ impl Worker {
         }
         Ok(record
             .replay_obstacle()
+            .map(|reason| reason.to_string())
             .or_else(|| Some(format!("{}. For now: {}", self.no_copy(), record.replay_delay()?))))
     }
 
@@ -192,7 +193,7 @@ impl Worker {
     pub(crate) async fn await_change(&self, record: &RunRecord) {
         let (parts, id) = (&self.parts, &record.run.id);
         let hear_from_coordinator = async {
-            let watch = Request::Watch(id.clone(), record.sequence);
+            let watch = Request::Watch { id: id.clone(), sequence: record.sequence };
             let Some(coordinator) = &record.coordinator else {
                 // A run may stand in the queue for minutes, and most of its followers ask the worker that stands for
                 // it.

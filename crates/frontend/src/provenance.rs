@@ -82,7 +82,7 @@ impl Worker {
         describe: impl FnOnce(RunStatus, &Submission) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         self.reserve(&record.run.id, ANSWER_BYTES).await?;
-        let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let submission = self.parts.submissions.load(record).await?;
         let run = record.status();
         self.compute(move || describe(run, &submission)).await
     }

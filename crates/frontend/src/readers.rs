@@ -55,7 +55,7 @@ impl Worker {
     pub(crate) async fn sources_of<'a>(&self, record: &'a RunRecord) -> Result<Cow<'a, Sources>, Refusal> {
         let sources = &record.facts.sources;
         if sources.are_merged {
-            let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+            let submission = self.parts.submissions.load(record).await?;
             return Ok(submission
                 .places
                 .clone()
@@ -89,7 +89,7 @@ impl Worker {
         if let Some(run) = known.lock().get(&uid) {
             return Ok(run.clone());
         }
-        let submission = self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let submission = self.parts.submissions.load(record).await?;
         let inputs = submission.inputs.iter().zip(&submission.definition.inputs).filter_map(|(input, snapshot)| {
             let table = snapshot.table.as_ref().filter(|table| table.format == "run")?;
             // Its path is `run:ID/TABLE`.

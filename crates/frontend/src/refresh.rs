@@ -44,7 +44,7 @@ impl Worker {
         let (entry, version) = (parts.registry.get(&run.id).await.map_err(unavailable)?, *version);
         let record = entry.live().filter(|record| record.run == *run);
         let record = record.ok_or_else(|| Refusal::NotFound(format!("there is no run {}", run.id)))?;
-        let previous = parts.coordinator.submission_at(record, version - 1).await.map_err(Refusal::Unavailable)?;
+        let previous = parts.coordinator.submission_at(record, version - 1).await?;
         let graph = self.graph_of(&previous).await?;
         let holder = previous.inheritance.lender.as_ref().unwrap_or(run);
 
@@ -69,7 +69,7 @@ impl Worker {
             anew.push(input.name.clone());
         }
 
-        let first = parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let first = parts.submissions.load(record).await?;
         let (mut submission, sources) =
             self.derive_refreshed((record, &first), (&basis, &graph), &anew, version).await?;
         if holder == run {
@@ -90,8 +90,7 @@ impl Worker {
         holder: &RunKey,
         old: &Refresh,
     ) -> Result<(), Refusal> {
-        let theirs = self.parts.coordinator.refreshed_submission(holder, old.submission).await;
-        let theirs = theirs.map_err(Refusal::Unavailable)?;
+        let theirs = self.parts.coordinator.refreshed_submission(holder, old.submission).await?;
         basis.inputs[position] = theirs.inputs[old.position].clone();
         basis.definition.inputs[position] = theirs.definition.inputs[old.position].clone();
         Ok(())

@@ -108,7 +108,7 @@ impl Worker {
         let revocations = self.known_revocations().await;
         // That is how someone is taken out of a group.
         let is_revoked_since = |noted| is_revoked_since(&revocations, &record.facts.owner, noted);
-        let groups = match &self.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?.groups {
+        let groups = match &self.parts.submissions.load(record).await?.groups {
             Groups::Known(groups) if !is_revoked_since(record.facts.revocation) => groups.as_deref().map(Into::into),
             _ => Some([].into()),
         };

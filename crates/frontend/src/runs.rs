@@ -6,6 +6,7 @@ use baton_cluster::{Entry, run_errors};
 use baton_coordinator::consider;
 use baton_protocol::{
     orders::Quote,
+    reasons::{Code, Reason},
     record::RunRecord,
     view::{Control, Phase, Refusal, Role, RunStatus},
 };
@@ -47,8 +48,8 @@ impl Worker {
                 deliveries::describe_one(&self.parts, &mut status).await;
                 baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
-                if status.phase == Phase::Queued {
-                    status.reason.get_or_insert_with(|| "looking for workers".into());
+                if status.phase == Phase::Queued && status.reason.is_none() {
+                    status.explain(&Reason::new(Code::Starting, "looking for workers"));
                 }
                 Ok(status)
             }
@@ -56,12 +57,12 @@ impl Worker {
                 let remembered = self
                     .parts
                     .registry
-                    .canvass(id, no_quorum.to_string())
+                    .canvass(id, no_quorum.reason())
                     .await
                     .filter(|(record, _)| !record.is_deleted());
                 let (mut record, visible) = remembered.ok_or_else(|| unavailable(no_quorum.clone()))?;
                 self.check_access(&record).await?;
-                record.report(Phase::Paused, Some(no_quorum.to_string()));
+                record.report(Phase::Paused, Some(no_quorum.reason()));
                 let mut status = RunStatus { unconfirmed: true, ..run_errors::status_without_data(&record) };
                 status = status.up_to(&visible);
                 status.lag_ms = record.lag_ms(self.parts.fleet.host.now_ms());

@@ -174,7 +174,7 @@ impl Sweeping<'_> {
     }
 
     async fn pins_of(&self, record: &RunRecord) -> Result<Option<u64>, Refusal> {
-        let submission = self.worker.parts.submissions.load(record).await.map_err(Refusal::Unavailable)?;
+        let submission = self.worker.parts.submissions.load(record).await?;
         Ok(submission.inheritance.sweep)
     }
 }

@@ -112,7 +112,7 @@ pub(crate) enum Question {
     /// What do you see there? The asker's own listings have these digests. Gets [`Answer::Looked`].
     Look { sources: Vec<Source>, listings: Vec<Digest> },
     /// Pin it, if your listing still has this digest. Gets [`Answer::Pinned`] or [`Answer::Changed`].
-    Pin(Source, Digest),
+    Pin { source: Source, listing: Digest },
     /// Read these files, or recall their digests. Gets [`Answer::Digested`].
     Digest { listed: Vec<File>, block_bytes: u64, omitted: Vec<String> },
     /// Can you read this? With a `scope`, a worker that cannot has an outage until it can. Gets [`Answer::Checked`].
@@ -159,7 +159,7 @@ impl DataRoot<'_> {
     async fn answer(self, question: Question) -> Answer {
         match question {
             Question::Look { sources, listings } => Answer::Looked(view::look(self, &sources, &listings).await),
-            Question::Pin(source, voted) => pin::pin_as_voted(self, &source, voted).await,
+            Question::Pin { source, listing: voted } => pin::pin_as_voted(self, &source, voted).await,
             Question::Digest { listed, block_bytes, omitted } => {
                 Answer::Digested(digests::digest_here(self, listed, block_bytes, &omitted).await)
             }

@@ -201,7 +201,7 @@ pub(crate) async fn pin(root: DataRoot<'_>, vote: &Vote<'_>) -> Result<Pinned, I
     for (member, listing) in vote.winners(root) {
         let answer = match member.name == root.inputs.fleet.me.name {
             true => Some(pin_as_voted(root, source, listing).await),
-            false => root.ask(member, Question::Pin(source.clone(), listing)).await,
+            false => root.ask(member, Question::Pin { source: source.clone(), listing }).await,
         };
         let pinned = match answer {
             Some(Answer::Pinned(pinned)) => pinned,

@@ -1,6 +1,9 @@
 //! No run mixes the meanings of two releases, so a release computes only the runs of its own edition.
 
-use crate::record::RunRecord;
+use crate::{
+    reasons::{Code, Reason},
+    record::RunRecord,
+};
 
 /// Goes up with each release in which a workflow that ran before gives other rows. Commit b5b3acb8 has 4.
 pub const EDITION: u32 = 5;
@@ -12,15 +15,16 @@ impl RunRecord {
     }
 
     /// Why such a run waits, with the commands that go on from it.
-    pub fn way_to_this_edition(&self) -> String {
+    pub fn way_to_this_edition(&self) -> Reason {
         let (id, deliver) = (&self.run.id, if self.facts.destinations.is_empty() { "" } else { " --deliver" });
         let last_step = match self.saved_version().max(self.base_version()) {
             0 => "submit that under another id".into(),
             version => format!("`baton fork {id} --at {version} --file w.yaml{deliver}`"),
         };
-        format!(
+        let text = format!(
             "it was submitted to another release, in which its workflow may have meant something else. To go on: \
              `baton show {id} --workflow >w.yaml`, `baton check w.yaml --data ROOT --fix`, and {last_step}"
-        )
+        );
+        Reason::new(Code::OtherRelease, text)
     }
 }

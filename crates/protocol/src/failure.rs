@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Version,
-    text::{Reason, Text},
+    text::{LongText, Text},
 };
 
 /// Follows the summary in a run's status, if no worker in reach has the full message.
@@ -55,7 +55,7 @@ const CAUSES: [(&str, &str); 12] = [
 /// See the module. Its `Debug` form is the summary, so logging it gives nothing away.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
-    summary: Reason,
+    summary: LongText,
     message: Text<4096>,
 }
 

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     crashes::{CrashLog, RunTag, Suspicion, tag_of},
     quota::{Quota, Resource},
+    reasons::{Code, Reason},
     record::RunRecord,
-    text::Reason,
+    text::LongText,
     view::Phase,
 };
 
@@ -15,7 +16,7 @@ use crate::{
 pub enum Halt {
     /// It [crashes](crate::crashes) workers, as these words say. Nothing at all is done for it, even if it has ended:
     /// it is neither delivered to a database nor computed again. Its owner may resume it.
-    Quarantine(Reason),
+    Quarantine(LongText),
     /// It has passed a [limit](crate::quota). Only an admin may resume it.
     OverQuota(Resource),
 }
@@ -41,7 +42,10 @@ impl RunRecord {
             self.suspicion = Suspicion { newest_crash: Some(newest.id), probation: Some(newest.machine.clone()) };
             self.coordinator = None;
             if evidence.is_culprit {
-                self.impose(Halt::Quarantine(evidence.reason().into()), evidence.reason());
+                self.impose(
+                    Halt::Quarantine(evidence.reason().into()),
+                    Reason::new(Code::CrashesWorkers, evidence.reason()),
+                );
             }
         }
         is_news
@@ -52,7 +56,7 @@ impl RunRecord {
         if let Some((resource, reason)) =
             self.usage.excess(quota).filter(|_| self.coordinator.is_some() && !self.is_stopped())
         {
-            self.impose(Halt::OverQuota(resource), reason);
+            self.impose(Halt::OverQuota(resource), Reason::new(Code::OverQuota, reason));
         }
     }
 
@@ -69,10 +73,10 @@ impl RunRecord {
         self.halt.take().is_some()
     }
 
-    fn impose(&mut self, halt: Halt, reason: String) {
+    fn impose(&mut self, halt: Halt, reason: Reason) {
         (self.halt, self.coordinator) = (Some(halt), None);
         if !self.phase.has_ended() {
-            (self.held, self.phase, self.reason) = (true, Phase::Paused, Some(reason.into()));
+            (self.held, self.phase, self.reason) = (true, Phase::Paused, Some(reason));
         }
     }
 }

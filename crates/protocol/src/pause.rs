@@ -9,6 +9,7 @@ use crate::{
     Version,
     admission::{Demand, Horizon},
     copies::Member,
+    reasons::{Code, Reason},
     record::RunRecord,
     retry_status::RetryStatus,
     view::Phase,
@@ -77,20 +78,23 @@ impl Shortfall {
     }
 
     /// What the run's status says of it.
-    pub fn describe(&self, cause: &str) -> String {
+    pub fn describe(&self, cause: &str) -> Reason {
         let crowd = self.crowded.as_ref().map_or("", |_| ", where other runs held memory too");
         let disks = if self.full_disks.is_empty() { "" } else { " or free disk" };
         let others = self.crowded.as_ref().map_or("", |_| ", when those runs hold less");
-        format!(
-            "too little room: {cause}{crowd}. It goes on when its workers have more memory{disks}{others}, or after \
+        Reason::new(
+            Code::TooLittleRoom,
+            format!(
+                "too little room: {cause}{crowd}. It goes on when its workers have more memory{disks}{others}, or after \
              `baton resume`"
+            ),
         )
     }
 }
 
 impl RunRecord {
     /// Ends the epoch, and begins no other until the condition holds.
-    pub fn pause_until(&mut self, condition: Condition, reason: String) {
+    pub fn pause_until(&mut self, condition: Condition, reason: Reason) {
         (self.coordinator, self.has_reservation, self.pause) = (None, false, Some(condition));
         let RetryStatus { fruitless_pauses, tried_copies, .. } = std::mem::take(&mut self.retry_status);
         self.retry_status = RetryStatus { fruitless_pauses, tried_copies, ..Default::default() };
@@ -132,7 +136,7 @@ impl RunRecord {
     }
 
     /// Why readers wait for saved versions that are out of reach, if computing those again has failed.
-    pub fn replay_obstacle(&self) -> Option<String> {
+    pub fn replay_obstacle(&self) -> Option<Reason> {
         self.replay_error.as_ref().map(|error| lost_versions(None, error))
     }
 
@@ -154,10 +158,13 @@ impl RunRecord {
 }
 
 /// The reason of a run whose replay has met this `error`. `search` says who may still have a copy.
-pub fn lost_versions(search: Option<String>, error: &str) -> String {
+pub fn lost_versions(search: Option<String>, error: &str) -> Reason {
     let search = search.map(|search| format!(" ({search})")).unwrap_or_default();
-    format!(
-        "saved versions are out of reach{search}, and cannot be computed again: {error}. Bring back a worker or a disk \
+    Reason::new(
+        Code::VersionsOutOfReach,
+        format!(
+            "saved versions are out of reach{search}, and cannot be computed again: {error}. Bring back a worker or a disk \
          that has a copy; or remove the cause, after which `baton resume` tries again"
+        ),
     )
 }

@@ -24,10 +24,11 @@ use crate::{
     provenance::Parent,
     quota::Usage,
     real_places::RealPlaces,
+    reasons::{Code, Reason},
     replans::Replans,
     retry_status::RetryStatus,
     stored::{Stored, format8},
-    text::{Name, Reason, Text},
+    text::{LongText, Name, Text},
     view::{Control, Phase, Refusal, RunStatus},
 };
 
@@ -110,7 +111,7 @@ pub struct RunRecord {
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
     /// Why they could not be computed again. The run waits for a copy of the file, or until its `pause` ends.
-    pub replay_error: Option<Reason>,
+    pub replay_error: Option<LongText>,
     /// What their replay waits for, if the run is stopped. Its `reason` then says why it is stopped.
     #[serde(default)]
     pub replay_reason: Option<Reason>,
@@ -371,11 +372,11 @@ impl RunRecord {
     }
 
     /// Says how an unfinished run is doing, or the replay of one that is stopped.
-    pub fn report(&mut self, phase: Phase, reason: Option<String>) {
+    pub fn report(&mut self, phase: Phase, reason: Option<Reason>) {
         if !self.is_stopped() {
-            (self.phase, self.reason) = (phase, reason.map(Reason::from));
+            (self.phase, self.reason) = (phase, reason);
         } else if self.missing.is_some() && self.replay_error.is_none() {
-            self.replay_reason = reason.map(Reason::from);
+            self.replay_reason = reason;
         }
     }
 
@@ -405,7 +406,7 @@ impl RunRecord {
         match ending {
             Ending::Finished(_) if self.is_stopped() => {}
             Ending::Finished(finish) => (self.phase, self.reason, self.finish) = (Phase::Finished, None, Some(finish)),
-            Ending::Failed(failure) => self.report(Phase::Failed, Some(failure.summary().into())),
+            Ending::Failed(failure) => self.report(Phase::Failed, Some(Reason::new(Code::Failed, failure.summary()))),
         }
     }
 
@@ -425,8 +426,10 @@ impl RunRecord {
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
             Control::Resume if !self.held && self.pause.is_none() => return Ok(()),
-            Control::Resume => (Phase::Queued, Some("resumed, and looking for workers".into())),
-            Control::Pause => (Phase::Paused, Some("paused by a user; `baton resume` goes on".into())),
+            Control::Resume => (Phase::Queued, Some(Reason::new(Code::Starting, "resumed, and looking for workers"))),
+            Control::Pause => {
+                (Phase::Paused, Some(Reason::new(Code::PausedByUser, "paused by a user; `baton resume` goes on")))
+            }
             Control::Cancel => (Phase::Cancelled, None),
         };
         (self.phase, self.reason) = (phase, reason);
@@ -488,8 +491,7 @@ impl RunRecord {
     /// The run as clients see it.
     pub fn status(&self) -> RunStatus {
         // No coordinator reports on a run that is stopped, so one without a reason of its own gets that of its readers.
-        let reason = self.reason.as_deref().map(String::from);
-        let reason = reason.or_else(|| self.replay_obstacle().filter(|_| self.phase.has_ended()));
+        let reason = self.reason.clone().or_else(|| self.replay_obstacle().filter(|_| self.phase.has_ended()));
         // Whatever else it has waited for, that would not let it go on.
         let (phase, reason) = match self.is_of_other_edition() && !self.phase.has_ended() && self.quarantine().is_none()
         {
@@ -505,7 +507,8 @@ impl RunRecord {
             phase,
             saved_version: self.saved_version(),
             oldest_version: self.base_version() + 1,
-            reason,
+            reason: reason.as_ref().map(Reason::to_string),
+            reason_code: reason.map(|reason| self.code_of(&reason)),
             place: None,
             iterations: Some(self.facts.iterations).filter(|&last| last != ENDLESS),
             epoch: Some(self.attempts()),

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Version, text::Reason};
+use crate::{Epoch, Version, text::LongText};
 
 /// A run whose sizes swing must not spend its time changing plans.
 const MOST_REPLANS: usize = 3;
@@ -39,9 +39,9 @@ struct Fallen {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lack {
     /// Of memory or disk.
-    Room(Reason),
+    Room(LongText),
     /// Its work has taken too long, or has crashed.
-    Halted(Reason),
+    Halted(LongText),
 }
 
 /// What a run does without, as it has lacked room or time with it. They are tried in this order.
@@ -67,7 +67,7 @@ pub struct Replan {
     /// The version that was saved by then.
     pub after: Version,
     /// Why.
-    pub reason: Reason,
+    pub reason: LongText,
 }
 
 /// Rows are counted by stretches of an epoch: its `first` version, the next two, the next four and so on. The first

@@ -2,7 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, text::Reason, view::Phase};
+use crate::{
+    Digest,
+    reasons::{Code, Reason},
+    text::LongText,
+    view::Phase,
+};
 
 /// If more than these cannot read an input, it is hardly their fault.
 const MAX_UNABLE: usize = 4;
@@ -13,7 +18,7 @@ const MAX_TRIED_COPIES: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetryStatus {
     /// Why the last epoch ended, if that was a worker's own failure or its loss.
-    pub cause: Option<Reason>,
+    pub cause: Option<LongText>,
     /// The workers that last failed to read an input, or to spill. Others are tried in their place.
     pub unable: Vec<String>,
     /// Whether no worker at all could see that input. It may be gone, or only not mounted.
@@ -76,12 +81,14 @@ impl RetryStatus {
     }
 
     /// What a run's status says of it.
-    pub fn reason(&self) -> Option<String> {
-        let state = if self.lacks_input {
-            "no worker sees an input; mount it or put it back, and the run goes on by itself, or else `baton cancel` it"
-        } else {
-            "retrying"
+    pub fn reason(&self) -> Option<Reason> {
+        let (code, state) = match self.lacks_input {
+            true => (
+                Code::InputMissing,
+                "no worker sees an input; mount it or put it back, and the run goes on by itself, or else `baton cancel` it",
+            ),
+            false => (Code::Retrying, "retrying"),
         };
-        self.cause.as_ref().map(|cause| format!("{state}: {cause}"))
+        self.cause.as_ref().map(|cause| Reason::new(code, format!("{state}: {cause}")))
     }
 }

@@ -19,8 +19,8 @@ pub struct Text<const BYTES: usize>(String);
 /// The name of a workflow or of its owner.
 pub type Name = Text<128>;
 
-/// Why something waits or has failed.
-pub type Reason = Text<2048>;
+/// A few sentences, such as why something waits or has failed.
+pub type LongText = Text<2048>;
 
 impl<const BYTES: usize> Text<BYTES> {
     /// The most bytes that it takes.

@@ -26,6 +26,9 @@ pub const CLUSTER_HEADER: &str = "baton-cluster";
 /// A page has this header. It tells a copy of a cluster's folders from its original, for which it is empty.
 pub const COPY_HEADER: &str = "baton-copy";
 
+/// An answer has this header if it is [`Refusal::Untimely`].
+pub const CLOCK_HEADER: &str = "baton-by-clock";
+
 /// A request to run a workflow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submit {
@@ -113,9 +116,8 @@ pub enum EndedBy {
     Iterations,
 }
 
-/// A run, as `baton status` shows it. As JSON it also has its [`RunStatus::reason_code`].
+/// A run, as `baton status` shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct RunStatus {
     /// Its id.
     pub id: String,
@@ -133,6 +135,8 @@ pub struct RunStatus {
     pub oldest_version: Version,
     /// Why it is waiting, paused or failed. The error of a failed run may quote its data, except in a list of runs.
     pub reason: Option<String>,
+    /// What programs know that reason by.
+    pub reason_code: Option<crate::reasons::Code>,
     /// While it is queued, its place in the queue, from 1.
     pub place: Option<usize>,
     /// The most iterations that may run, unless it is endless.
@@ -390,6 +394,11 @@ pub enum Refusal {
     /// The token is missing, or is not a good one.
     #[error("{0}")]
     Unauthenticated(String),
+    /// The same, if that is only by this worker's clock: the token has expired, or its date is still to come. An answer tells
+    /// the two apart by [`CLOCK_HEADER`].
+    #[error("{0}")]
+    #[serde(rename(serialize = "unauthenticated"))]
+    Untimely(String),
     /// Only the run's owner, only an admin, or only certain groups may do that.
     #[error("{0}")]
     Forbidden(String),

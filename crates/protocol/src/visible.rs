@@ -2,12 +2,11 @@
 
 use crate::{
     Version,
+    reasons::{Code, Reason},
     record::RunRecord,
     view::{Phase, RunStatus},
 };
 
-/// How the reason of a run that lacks machines begins.
-pub const TOO_FEW_WORKERS: &str = "too few workers";
 /// Why a record is not confirmed, unless machines are known to be lacking.
 pub const UNSYNCED: &str = "a checkpoint needs 2 machines or more, and some have yet to sync the run's record. A disk may be slow, stalled or full";
 
@@ -21,12 +20,13 @@ pub struct Visible {
     /// Whether the run has been paused or resumed since.
     withholds_order: bool,
     /// Why the rest is not confirmed yet.
-    reason: String,
+    reason: Reason,
 }
 
 impl Visible {
-    /// Of `record`, if that is the newest record of its id that is `confirmed`.
-    pub fn of(record: &RunRecord, confirmed: Option<&RunRecord>, reason: String) -> Self {
+    /// Of `record`, if that is the newest record of its id that is `confirmed`. The `obstacle` is what is known to keep the rest back.
+    pub fn of(record: &RunRecord, confirmed: Option<&RunRecord>, obstacle: Option<Reason>) -> Self {
+        let reason = obstacle.unwrap_or_else(|| Reason::new(Code::TooFewDisks, UNSYNCED));
         let confirmed = confirmed.filter(|it| it.facts.submission == record.facts.submission);
         let (version, has_ended, epoch, held) =
             confirmed.map(|it| (it.saved_version(), it.phase.has_ended(), it.epoch, it.held)).unwrap_or_default();
@@ -43,13 +43,14 @@ impl RunStatus {
     /// The run as far as it may be shown.
     pub fn up_to(mut self, visible: &Visible) -> Self {
         if self.phase.has_ended() && !visible.has_ended || (visible.withholds_order && !self.phase.has_ended()) {
-            (self.phase, self.reason, self.ended_at_ms) = (Phase::Paused, Some(visible.reason.clone()), None);
+            self.pause_for(&visible.reason);
+            self.ended_at_ms = None;
             (self.ended_by, self.converged) = (None, None);
         }
         // Its own reason would be about a later version than the one at which it seems to stand.
         if self.phase == Phase::Running && visible.version < self.saved_version {
-            self.reason = Some(visible.reason.clone());
-            self.phase = if visible.reason.starts_with(TOO_FEW_WORKERS) { Phase::Paused } else { Phase::Running };
+            self.explain(&visible.reason);
+            self.phase = if visible.reason.code == Code::TooFewWorkers { Phase::Paused } else { Phase::Running };
         }
         self.saved_version = self.saved_version.min(visible.version);
         self.epoch = self.epoch.min(Some(visible.epoch));

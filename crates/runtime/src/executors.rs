@@ -176,20 +176,20 @@ impl Executors {
                     Err(cause) => Reply::Failed(cause.to_string()),
                 }
             }
-            Request::Heartbeat(fence, backlog) => {
+            Request::Heartbeat { fence, backlog } => {
                 let executor = self.get(fence)?;
                 executor.set_backlog(backlog);
                 executor.hear_coordinator();
                 Reply::Alive { draining: executor.must_leave() }
             }
-            Request::IsRunning(fence) if self.planning.lock().contains(&fence) => Reply::Yes,
-            Request::IsRunning(fence) => self.get(fence).map(|_| Reply::Yes)?,
-            Request::Effort(fence) => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
-            Request::Statistics(fence, stretch) => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
+            Request::IsRunning { fence } if self.planning.lock().contains(&fence) => Reply::Yes,
+            Request::IsRunning { fence } => self.get(fence).map(|_| Reply::Yes)?,
+            Request::Effort { fence } => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
+            Request::Statistics { fence, stretch } => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
             Request::NextSplit { fence, stage, wave, rank } => {
                 Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage, wave, rank))
             }
-            Request::Adopt(fence, owner, part) => {
+            Request::Adopt { fence, owner, part } => {
                 let executor = self.get(fence)?;
                 let adopting = executor.account.payer().charge_future(executor.clone().adopt(owner, part));
                 attribute_future(executor.start.crash_scope.tag, adopting).await?;
@@ -198,12 +198,14 @@ impl Executors {
             Request::Rows { fence, table, part, from_batch } => {
                 Reply::Rows(self.get(fence)?.rows_of(table, part, from_batch).await?)
             }
-            Request::File(fence, file) => Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok()),
-            Request::AgreesOnPlan(fence, digest) => {
+            Request::File { fence, name: file } => {
+                Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok())
+            }
+            Request::AgreesOnPlan { fence, plan: digest } => {
                 self.get(fence).is_none_or(|executor| executor.plan_digest() == digest).then_some(Reply::Yes)?
             }
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
-            Request::HeldByOthers(run) => Reply::Bytes(self.held_by_others(run)),
+            Request::HeldByOthers { tag: run } => Reply::Bytes(self.held_by_others(run)),
             Request::CanSpill => {
                 let disk = self.host.disk.clone();
                 self.host

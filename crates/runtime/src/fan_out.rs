@@ -50,10 +50,11 @@ pub async fn start(fleet: &Fleet, worker_group: &[Member], caller: Rank, rank: R
 
 /// Of these workers and their rows, if all answer.
 pub async fn efforts(fleet: &Fleet, start: &Start, ranks: Vec<Rank>) -> Option<Vec<(Rank, Effort)>> {
-    let ask = async |rank: Rank| match fleet.call(&start.worker_group[rank], &Request::Effort(start.fence)).await {
-        Ok(Reply::Efforts(efforts)) => Some(efforts),
-        _ => None,
-    };
+    let ask =
+        async |rank: Rank| match fleet.call(&start.worker_group[rank], &Request::Effort { fence: start.fence }).await {
+            Ok(Reply::Efforts(efforts)) => Some(efforts),
+            _ => None,
+        };
     let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
     Some(rows?.concat())
 }
@@ -66,7 +67,7 @@ pub async fn statistics(
     stretch: u32,
     mut sums: Vec<Count>,
 ) -> Option<Vec<Count>> {
-    let request = Request::Statistics(start.fence, stretch);
+    let request = Request::Statistics { fence: start.fence, stretch };
     let asked: Vec<_> = ranks.into_iter().map(|rank| fleet.call(&start.worker_group[rank], &request)).collect();
     for reply in join_all(asked).await {
         let Ok(Reply::Counts(counts)) = reply else { return None };
@@ -85,7 +86,7 @@ pub async fn heartbeat(
     backlog: Duration,
     has_begun: bool,
 ) -> Result<(), RetryableFailure> {
-    match fleet.call(&worker_group[rank], &Request::Heartbeat(fence, backlog)).await {
+    match fleet.call(&worker_group[rank], &Request::Heartbeat { fence, backlog }).await {
         Ok(Reply::Alive { draining: true, .. }) => Err(RetryableFailure::Regroup),
         Ok(Reply::Alive { .. }) => Ok(()),
         Ok(_) if !has_begun => Ok(()),

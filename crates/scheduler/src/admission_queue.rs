@@ -13,6 +13,7 @@ use baton_protocol::{
     admission::{Application, CHOOSY_FROM_WORKERS, Policy, RENEWAL_GAP, Scheduler, Standing, Verdict},
     checkpoint::RunKey,
     copies::Member,
+    reasons::Reason,
     record::RunRecord,
     view::Phase,
 };
@@ -36,7 +37,7 @@ const CLOCK_START: Duration = Duration::from_secs(1 << 30);
 pub struct AdmissionQueue {
     scheduler: Shared<Scheduler>,
     /// As of the last look. See [`Fleet::lack_of_disks`].
-    lack_of_disks: Shared<Option<String>>,
+    lack_of_disks: Shared<Option<Reason>>,
     /// The workers that answer but take no work, although the catalog does not say so: they are about to stop.
     unwilling: Shared<BTreeSet<String>>,
     opened: Instant,
@@ -66,18 +67,18 @@ impl AdmissionQueue {
     /// Answers another worker, or this one.
     pub async fn answer(self: &Arc<Self>, request: Request) -> Reply {
         match request {
-            Request::Apply(application, members) => return Reply::Verdict(self.apply(*application, members).await),
-            Request::Queue(id) => {
+            Request::Apply { application, members } => return Reply::Verdict(self.apply(*application, members).await),
+            Request::Queue { id } => {
                 let places = self.scheduler.peek(|it| it.queue(id.as_deref()).collect());
-                return Reply::Queue(places, self.lack_of_disks.peek(Clone::clone));
+                return Reply::Queue { places, lack_of_disks: self.lack_of_disks.peek(Clone::clone) };
             }
             Request::Foresee(demand) => {
                 let members = self.fleet.known();
                 let absent = self.absent(&members);
                 return Reply::Placement(self.scheduler.peek(|it| it.foresee(&demand, &members, &absent)));
             }
-            Request::Leave(run, epoch) => self.leave(&run, epoch),
-            Request::SpeedProbe(worker, time) => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
+            Request::Leave { run, epoch } => self.leave(&run, epoch),
+            Request::SpeedProbe { worker, time } => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
         }
         Reply::Nothing
     }

@@ -9,6 +9,7 @@ use baton_cluster::Fleet;
 use baton_protocol::{
     admission::{CHOOSY_FROM_WORKERS, Demand, Place, Placement},
     copies::Member,
+    reasons::{Code, Reason},
     record::RunRecord,
     view::{Phase, RunStatus},
 };
@@ -42,9 +43,9 @@ pub async fn places(fleet: &Fleet, id: Option<&str>) -> BTreeMap<String, Place> 
 }
 
 /// The same, and why none of them could save, if too few disks answer.
-async fn ask_for_queue(fleet: &Fleet, id: Option<&str>) -> (BTreeMap<String, Place>, Option<String>) {
-    match timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Queue(id.map(Into::into)))).await {
-        Ok(Some(Reply::Queue(places, lack_of_disks))) => {
+async fn ask_for_queue(fleet: &Fleet, id: Option<&str>) -> (BTreeMap<String, Place>, Option<Reason>) {
+    match timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Queue { id: id.map(Into::into) })).await {
+        Ok(Some(Reply::Queue { places, lack_of_disks })) => {
             (places.into_iter().map(|place| (place.id.clone(), place)).collect(), lack_of_disks)
         }
         _ => Default::default(),
@@ -62,10 +63,11 @@ pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
         _ => ask_for_queue(fleet, None).await,
     };
     for status in queued {
-        if lack_of_disks.is_some() {
-            (status.phase, status.reason) = (Phase::Paused, lack_of_disks.clone());
+        if let Some(lack) = &lack_of_disks {
+            status.pause_for(lack);
         } else if let Some(Place { place, reason, work, ends_in, .. }) = places.remove(&status.id) {
-            (status.place, status.reason) = (Some(place), Some(reason));
+            status.place = Some(place);
+            status.explain(&Reason::new(Code::Queued, reason));
             status.expected_end_ms = work.end_ms(fleet.host.now_ms(), ends_in);
         }
     }
@@ -75,8 +77,11 @@ pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
 /// reservation of one that has a coordinator is given back by that coordinator.
 pub async fn withdraw(fleet: &Fleet, before: &RunRecord) {
     if before.wants_coordinator() && before.coordinator.is_none() {
-        let _ =
-            timeout(PLACE_TIMEOUT, ask_scheduler(fleet, &Request::Leave(before.run.clone(), before.epoch + 1))).await;
+        let _ = timeout(
+            PLACE_TIMEOUT,
+            ask_scheduler(fleet, &Request::Leave { run: before.run.clone(), epoch: before.epoch + 1 }),
+        )
+        .await;
     }
 }
 

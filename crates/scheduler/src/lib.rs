@@ -24,6 +24,7 @@ use baton_protocol::{
     Epoch,
     admission::{Application, Demand, Place, Placement, Verdict},
     checkpoint::RunKey,
+    reasons::Reason,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,28 +36,30 @@ pub use crate::{
 
 /// A call to the scheduler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Request {
     /// From a worker that knows of so many members. Gets [`Reply::Verdict`], perhaps after a while.
-    Apply(Box<Application>, usize),
+    Apply { application: Box<Application>, members: usize },
     /// This epoch needs no reservation.
-    Leave(RunKey, Epoch),
+    Leave { run: RunKey, epoch: Epoch },
     /// The speed probe has lately taken this worker so long.
-    SpeedProbe(String, Duration),
+    SpeedProbe { worker: String, time: Duration },
     /// Where the run with this id stands, or all that wait. Gets [`Reply::Queue`].
-    Queue(Option<String>),
+    Queue { id: Option<String> },
     /// Where such a run would go now. Gets [`Reply::Placement`].
     Foresee(Box<Demand>),
 }
 
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Reply {
     /// The request needs no answer, or was not understood.
     Nothing,
     /// Whether the run may begin, or go on.
     Verdict(Verdict),
     /// The places of runs that wait, and why none of them could save, if too few disks answer.
-    Queue(Vec<Place>, Option<String>),
+    Queue { places: Vec<Place>, lack_of_disks: Option<Reason> },
     /// It is empty if the run would have to wait.
     Placement(Placement),
 }

@@ -58,7 +58,7 @@ pub async fn queue_up(
             }
             Some(now) if now.run == record.run && now.wants_coordinator() => {}
             _ => {
-                ask_scheduler(fleet, &Request::Leave(record.run.clone(), epoch)).await;
+                ask_scheduler(fleet, &Request::Leave { run: record.run.clone(), epoch }).await;
                 return Ok(None);
             }
         }
@@ -136,7 +136,7 @@ async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
     loop {
         let (application, is_given_back) = lease.peek(|lease| (lease.application.clone(), lease.is_given_back));
         if is_given_back && told.as_ref().is_none_or(|told| !is_news(told, &application)) {
-            ask_scheduler(&fleet, &Request::Leave(application.run, application.epoch)).await;
+            ask_scheduler(&fleet, &Request::Leave { run: application.run, epoch: application.epoch }).await;
             return;
         }
         let verdict = apply(&fleet, application.clone()).await;
@@ -186,7 +186,11 @@ async fn apply_hedged(fleet: &Arc<Fleet>, application: Application) -> Option<Ve
 async fn apply_to(place_in_line: usize, fleet: &Fleet, application: Application) -> Option<Verdict> {
     let members = fleet.known();
     let scheduler = candidates(fleet, &members).nth(place_in_line).unwrap_or(&fleet.me);
-    match fleet.call(scheduler, &Request::Apply(Box::new(application), members.len())).await.ok()? {
+    match fleet
+        .call(scheduler, &Request::Apply { application: Box::new(application), members: members.len() })
+        .await
+        .ok()?
+    {
         Reply::Verdict(verdict) => Some(verdict),
         _ => None,
     }

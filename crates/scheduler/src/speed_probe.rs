@@ -35,6 +35,6 @@ pub(crate) async fn report_speed_probes(fleet: Arc<Fleet>) {
         let time = (mean + lately.unwrap_or(mean)) / 2;
         lately = Some(time);
         tracing::debug!(?time, "a speed probe has lately taken so long");
-        ask_scheduler(&fleet, &Request::SpeedProbe(fleet.me.name.clone(), time)).await;
+        ask_scheduler(&fleet, &Request::SpeedProbe { worker: fleet.me.name.clone(), time }).await;
     }
 }

@@ -101,9 +101,9 @@ pub enum BadToken {
 }
 
 impl BadToken {
-    /// Whether this is the text of a refusal that rests on the clock of whoever made it.
-    pub fn is_about_dates(reason: &str) -> bool {
-        [Self::Expired, Self::Early].iter().any(|bad| bad.to_string() == reason)
+    /// Whether it rests on the clock of whoever has judged the token.
+    pub fn is_about_dates(self) -> bool {
+        matches!(self, Self::Expired | Self::Early)
     }
 }
 

@@ -98,15 +98,20 @@ pub fn suggest<'a>(wrong: &str, things: &str, known: impl IntoIterator<Item = &'
     const LISTED: usize = 20;
     let mut names: Vec<&str> = vec![];
     known.into_iter().for_each(|name| names.extend((!names.contains(&name)).then_some(name)));
-    let wrong = wrong.to_lowercase();
-    let distances = names.iter().map(|name| (strsim::osa_distance(&wrong, &name.to_lowercase()), name));
-    let close = distances.min().filter(|(distance, _)| *distance <= wrong.len().div_ceil(3)).map(|(_, name)| name);
-    match close.or_else(|| names.iter().find(|name| wrong.len() >= 4 && name.starts_with(&wrong))) {
+    match closest(wrong, &names) {
         Some(name) => format!("did you mean `{name}`?"),
         None if names.is_empty() => format!("there are no {things} here"),
         None if names.len() > LISTED => format!("the {things} are {}, and more", names[..LISTED].join(", ")),
         None => format!("the {things} are {}", names.join(", ")),
     }
+}
+
+/// The one of these `names` that `wrong` may be a misspelling or the beginning of.
+pub(crate) fn closest<'a>(wrong: &str, names: &[&'a str]) -> Option<&'a str> {
+    let wrong = wrong.to_lowercase();
+    let distances = names.iter().map(|name| (strsim::osa_distance(&wrong, &name.to_lowercase()), name));
+    let close = distances.min().filter(|(distance, _)| *distance <= wrong.len().div_ceil(3)).map(|(_, name)| name);
+    close.or_else(|| names.iter().find(|name| wrong.len() >= 4 && name.starts_with(&wrong))).copied()
 }
 
 /// An error that keeps its hint on the way through DataFusion.

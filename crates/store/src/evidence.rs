@@ -68,7 +68,7 @@ impl Evidence {
         let ask = async |member: &Member, names: Vec<FileName>| {
             (
                 member.name.clone(),
-                store.local_stores.ask(member, Request::Lacks(run.clone(), names.clone())).await,
+                store.local_stores.ask(member, Request::Lacks { run: run.clone(), names: names.clone() }).await,
                 names,
             )
         };

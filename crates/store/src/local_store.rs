@@ -35,15 +35,16 @@ const MOST_WRITING_BYTES: u64 = 256 << 20;
 
 /// What one worker asks of another's local store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Request {
     /// Write and fsync this file.
-    Put(RunKey, FileName, Bytes),
+    Put { run: RunKey, name: FileName, contents: Bytes },
     /// Send this file.
-    Get(RunKey, FileName),
+    Get { run: RunKey, name: FileName },
     /// Say which of these files are not there.
-    Lacks(RunKey, Vec<FileName>),
+    Lacks { run: RunKey, names: Vec<FileName> },
     /// The same, but read each of them first, as the one who asks is about to remove its own.
-    Verify(RunKey, Vec<FileName>),
+    Verify { run: RunKey, names: Vec<FileName> },
 }
 
 /// The answer to a [`Request`].
@@ -194,15 +195,15 @@ impl LocalStore {
     /// Answers a peer.
     pub async fn handle(&self, request: Request) -> Reply {
         let outcome = match request {
-            Request::Put(run, name, contents) => {
+            Request::Put { run, name, contents } => {
                 self.put(&run, name, contents).await.map(|()| Reply::Fsynced(self.machine.clone()))
             }
-            Request::Get(run, name) => match self.try_get(&run, &name).await {
+            Request::Get { run, name } => match self.try_get(&run, &name).await {
                 Err(error) if is_stall(&error) && self.may_have(&run, &name) => Ok(Reply::Stalled),
                 outcome => outcome.map(|it| it.map_or(Reply::Lacking, Reply::Contents)),
             },
-            Request::Lacks(run, names) => self.holding(&run, names, false).await.map(Reply::Holding),
-            Request::Verify(run, names) => self.holding(&run, names, true).await.map(Reply::Holding),
+            Request::Lacks { run, names } => self.holding(&run, names, false).await.map(Reply::Holding),
+            Request::Verify { run, names } => self.holding(&run, names, true).await.map(Reply::Holding),
         };
         outcome.unwrap_or_else(|error| Reply::Failed(error.to_string()))
     }

@@ -97,7 +97,7 @@ impl Store {
                 continue;
             };
             let patience = purpose.patience() + time_to_send(&contents);
-            let put = Request::Put(run.clone(), name, contents);
+            let put = Request::Put { run: run.clone(), name, contents };
             if !matches!(self.ask_within(patience, member, put).await?, Reply::Fsynced(label) if label == machine) {
                 return None;
             }
@@ -117,9 +117,9 @@ impl Store {
         names: &[FileName],
         purpose: Purpose,
     ) -> Option<(String, Vec<FileName>)> {
-        let verify = |names: &[FileName]| Request::Verify(run.clone(), names.to_vec());
+        let verify = |names: &[FileName]| Request::Verify { run: run.clone(), names: names.to_vec() };
         let questions = match purpose {
-            Purpose::Upkeep => vec![Request::Lacks(run.clone(), names.to_vec())],
+            Purpose::Upkeep => vec![Request::Lacks { run: run.clone(), names: names.to_vec() }],
             Purpose::Handover => names.chunks(VERIFIED_AT_ONCE).map(verify).collect(),
         };
         let (mut machine, mut lacking, patience) = (None, Vec::new(), purpose.patience());

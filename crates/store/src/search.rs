@@ -103,7 +103,7 @@ impl Store {
         let mut order = self.likely_replicas(&members, run, name.group);
         order.sort_by_key(|member| Some(&member.name) != supplier.as_ref() || self.local_stores.is_suspect(member));
 
-        let ask = async |member| (member, self.local_stores.ask(member, Request::Get(run.clone(), name)).await);
+        let ask = async |member| (member, self.local_stores.ask(member, Request::Get { run: run.clone(), name }).await);
         let (mut untried, mut asked, mut unheard) = (order.into_iter(), FuturesUnordered::new(), BTreeSet::new());
         let (mut wave, mut next_wave_at) = (1, Instant::now() + FIRST_HEDGE_DELAY);
         let mut is_on_stalled_disk = false;

@@ -7,6 +7,7 @@ use baton_host::Host;
 use baton_protocol::{
     checkpoint::{FileName, GROUP_WITH_CUTS, RunKey},
     copies::{Copies, DURABLE_COPIES, Member, irreplaceable_copies, replicas},
+    reasons::{Code, Reason},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::select_ok, stream::FuturesUnordered};
@@ -51,6 +52,13 @@ pub struct NotDurable {
     /// How many have it.
     pub machines: usize,
     detail: String,
+}
+
+impl NotDurable {
+    /// What a run that is held up by it says.
+    pub fn reason(&self) -> Reason {
+        Reason::new(Code::TooFewDisks, self)
+    }
 }
 
 enum Report {
@@ -138,7 +146,7 @@ impl Store {
     ) -> Result<(), NotDurable> {
         let here = async {
             sleep(time_limit).await;
-            match self.local_store.handle(Request::Put(run.clone(), name, contents.clone())).await {
+            match self.local_store.handle(Request::Put { run: run.clone(), name, contents: contents.clone() }).await {
                 Reply::Fsynced(_) => Ok(()),
                 _ => Err(NotDurable { needed: self.needed_copies(&name), machines: 0, detail: String::new() }),
             }
@@ -155,7 +163,8 @@ impl Store {
         let (mut failures, overdue_at) = (Vec::new(), Instant::now() + OVERDUE_AFTER);
         while !copies.is_durable() && !report.is_closed() {
             while let Some(member) = copies.poll() {
-                let reply = self.local_stores.ask(member, Request::Put(run.clone(), name, contents.clone()));
+                let reply =
+                    self.local_stores.ask(member, Request::Put { run: run.clone(), name, contents: contents.clone() });
                 asked.push(async move { (member, reply.await) });
             }
             match timeout(TIMEOUT + time_to_send(&contents), asked.next()).await {

@@ -47,7 +47,7 @@ impl LocalStores for SlowPair {
     }
 
     async fn ask(&self, member: &Member, request: Request) -> Reply {
-        let Request::Put(.., contents) = request else { panic!("only files are sent") };
+        let Request::Put { contents, .. } = request else { panic!("only files are sent") };
         let bytes = if member.name == "first" { contents.len() } else { 0 };
         {
             let (now, most) = &mut *self.backlog.lock();

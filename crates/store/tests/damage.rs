@@ -37,7 +37,7 @@ fn a_damaged_file_is_never_served_and_is_reported_as_lacking() {
             host.disk.write(&path_of(&run, &name), damaged.into()).await.unwrap();
             let local_store = LocalStore::new(host.clone(), "machine".into(), 1 << 30);
             local_store.discover().await.unwrap();
-            let answers = (local_store.get(&run, &name).await, local_store.handle(Request::Lacks(run.clone(), vec![name])).await);
+            let answers = (local_store.get(&run, &name).await, local_store.handle(Request::Lacks { run: run.clone(), names: vec![name] }).await);
             local_store.remove(&run, &name).await;
             answers
         });

@@ -22,7 +22,7 @@ async fn store_with_two_files(dir: &Path) -> (LocalStore, Vec<FileName>) {
     for contents in ["one", "two"] {
         names.push(FileName { group: 0, epoch: 1, version: 1, digest: Digest::of(contents.as_bytes()) });
         assert!(matches!(
-            store.handle(Request::Put(run(), names[names.len() - 1], contents.into())).await,
+            store.handle(Request::Put { run: run(), name: names[names.len() - 1], contents: contents.into() }).await,
             Reply::Fsynced(_)
         ));
     }
@@ -39,7 +39,7 @@ async fn after_one_error_every_file_must_be_read_before_it_counts() {
     for is_listing in [true, false] {
         let dir = tempfile::tempdir().unwrap();
         let (store, names) = store_with_two_files(dir.path()).await;
-        let lacks = || ask(&store, Request::Lacks(run(), names.clone()));
+        let lacks = || ask(&store, Request::Lacks { run: run(), names: names.clone() });
         let before = lacks().await;
 
         // With a file in the place of their folder, every call fails.
@@ -64,8 +64,8 @@ async fn damage_that_no_one_has_found_yet_is_found_for_a_handover() {
     let dir = tempfile::tempdir().unwrap();
     let (store, names) = store_with_two_files(dir.path()).await;
     fs::write(dir.path().join(path_of(&run(), &names[1])), "rot").unwrap();
-    assert!(ask(&store, Request::Verify(run(), names.clone())).await.lacking.contains(&names[1]));
-    assert_eq!(ask(&store, Request::Lacks(run(), names.clone())).await.lacking, [names[1]]);
+    assert!(ask(&store, Request::Verify { run: run(), names: names.clone() }).await.lacking.contains(&names[1]));
+    assert_eq!(ask(&store, Request::Lacks { run: run(), names: names.clone() }).await.lacking, [names[1]]);
 }
 
 /// A disk that has nothing, and says so only when it is told to.
@@ -114,13 +114,13 @@ async fn a_late_answer_that_a_new_file_is_absent_puts_no_other_in_doubt() {
     let (host, _) = Host::real(dir.path(), baton_host::listen("127.0.0.1:0").await.unwrap(), 1, None).unwrap();
     let disk = watched(late.clone(), host.runtime.clone());
     let store = LocalStore::new(Host { disk: disk.clone(), ..host }, "machine".into(), 1 << 30);
-    let before = ask(&store, Request::Lacks(run(), Vec::new())).await;
+    let before = ask(&store, Request::Lacks { run: run(), names: Vec::new() }).await;
 
     let name = FileName { group: 0, epoch: 1, version: 1, digest: Digest::of(b"new") };
-    assert!(matches!(store.handle(Request::Put(run(), name, "new".into())).await, Reply::Failed(_)));
+    assert!(matches!(store.handle(Request::Put { run: run(), name, contents: "new".into() }).await, Reply::Failed(_)));
     late.0.notify_one();
     while disk.is_stalled() {
         sleep(Duration::from_millis(10)).await;
     }
-    assert_eq!(ask(&store, Request::Lacks(run(), Vec::new())).await.stamp, before.stamp);
+    assert_eq!(ask(&store, Request::Lacks { run: run(), names: Vec::new() }).await.stamp, before.stamp);
 }

@@ -4,7 +4,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use baton_catalog::Unavailable;
 use baton_cluster::SubmissionStore;
-use baton_protocol::{Digest, record::RunRecord, stored};
+use baton_protocol::{
+    Digest,
+    reasons::{Code, Reason},
+    record::RunRecord,
+    stored,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -36,7 +41,7 @@ impl Submissions {
     }
 
     /// The run's submission, or why it cannot be had.
-    pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, String> {
+    pub async fn load(&self, record: &RunRecord) -> Result<Arc<Submission>, Reason> {
         self.load_from(record.facts.submission, self.stored.load(record)).await
     }
 
@@ -44,13 +49,14 @@ impl Submissions {
     pub async fn load_from(
         &self,
         digest: Digest,
-        bytes: impl Future<Output = Result<Bytes, String>>,
-    ) -> Result<Arc<Submission>, String> {
+        bytes: impl Future<Output = Result<Bytes, Reason>>,
+    ) -> Result<Arc<Submission>, Reason> {
         if let Some((_, submission, _)) = self.cache.lock().iter().find(|(cached, ..)| *cached == digest) {
             return Ok(submission.clone());
         }
         let bytes = bytes.await?;
-        let submission = stored::decode(&bytes).map_err(|_| "it was submitted to another release of Baton")?;
+        let submission = stored::decode(&bytes)
+            .map_err(|_| Reason::new(Code::OtherRelease, "it was submitted to another release of Baton"))?;
         Ok(self.remember(digest, submission, bytes.len()))
     }
 

@@ -79,7 +79,7 @@ impl Client {
     }
 
     fn unavailable(&self, cause: &str) -> Unavailable {
-        Unavailable::no_quorum(format!("{}: {cause:.200}", self.address))
+        Unavailable::NoQuorum(format!("{}: {cause:.200}", self.address))
     }
 }
 

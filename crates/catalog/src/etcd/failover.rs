@@ -163,11 +163,11 @@ impl Members {
                         return Ok(Answer { value, from: &self.endpoints[index], others, any_lost });
                     }
                     // The others would say the same, and one that is down must not have the last word.
-                    Err(failure) if failure.is_full() => return Err(Unavailable::no_quorum(failure.reason)),
+                    Err(failure) if failure.is_full() => return Err(Unavailable::NoQuorum(failure.reason)),
                     Err(Failure { reason: latest, in_doubt }) => {
                         any_lost |= in_doubt;
                         if begun >= count && attempts.is_empty() && !any_lost {
-                            return Err(Unavailable::no_quorum(latest));
+                            return Err(Unavailable::NoQuorum(latest));
                         }
                         reason = if attempts.is_empty() { latest } else { reason };
                         // Straight on to the next member, with a rest after each round.
@@ -185,7 +185,7 @@ impl Members {
                     }
                     // A call that has only waited knows no reason of its own.
                     let of_probes = self.breaker.last_failure().filter(|_| begun == 0);
-                    return Err(Unavailable::no_quorum(of_probes.unwrap_or(reason)));
+                    return Err(Unavailable::NoQuorum(of_probes.unwrap_or(reason)));
                 }
                 () = is_due, if ends_at == deadline => {
                     if begun % count == 0 {
@@ -236,7 +236,7 @@ mod tests {
                 false => Err(Failure { reason: FULL.into(), in_doubt: true }),
             };
             let error = members.ask(Instant::now() + Duration::from_secs(5), write).await.err().unwrap();
-            assert!(error.0.contains(FULL), "{error}");
+            assert!(error.to_string().contains(FULL), "{error}");
         }
     }
 }

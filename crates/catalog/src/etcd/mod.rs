@@ -103,7 +103,7 @@ impl Catalog for Client {
 }
 
 fn full() -> Unavailable {
-    Unavailable::refused("etcd's database is full")
+    Unavailable::Refused("etcd's database is full".into())
 }
 
 /// Gives nothing if the member has not come to that many writes, or has long passed them.
@@ -115,5 +115,5 @@ async fn unless_out_of_step<T>(call: impl Future<Output = Result<T, Failure>>) -
 }
 
 fn dissent(one: &Endpoint, other: &Endpoint) -> Unavailable {
-    Unavailable::no_quorum(format!("{} and {} disagree", one.address, other.address))
+    Unavailable::NoQuorum(format!("{} and {} disagree", one.address, other.address))
 }

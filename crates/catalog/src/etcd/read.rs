@@ -87,7 +87,7 @@ impl Client {
             });
             let (second, answer) = self.members.ask_another(from, until, ask).await.map(|it| (it.from, it.value))?;
             let mut obstacle = match is_late {
-                true => Unavailable("the catalog changed while it gave a large answer".into()),
+                true => Unavailable::Other("the catalog changed while it gave a large answer".into()),
                 false => dissent(from, second),
             };
             // Whichever of the two is sound, the second had every write that was done when this read began.

@@ -28,7 +28,7 @@ impl Client {
             return Ok(member);
         }
         let reason = |member: &Endpoint| format!("{} is of another catalog, or this one has restarted", member.address);
-        timeout_at(deadline, self.read(&[])).await.map_err(|_| Unavailable::no_quorum(reason(member)))??;
+        timeout_at(deadline, self.read(&[])).await.map_err(|_| Unavailable::NoQuorum(reason(member)))??;
         if is_own(&stamp) {
             return Ok(member);
         }
@@ -55,7 +55,7 @@ impl Client {
         if timeout_at(deadline.max(Instant::now() + LEAST_WAIT), alike.take(needed).count()).await == Ok(needed) {
             return Ok(());
         }
-        Err(Unavailable::no_quorum(format!(
+        Err(Unavailable::NoQuorum(format!(
             "{} has answered, but {most} of the {all} members must show that this is the cluster's catalog",
             witnesses[0].address
         )))

@@ -26,7 +26,7 @@ impl Client {
         let ((start, end), onwards) =
             (bounds(family, range), WatchOptions::new().with_start_revision(snapshot.seen.writes + 1));
         let stream = snapshot.from.watch(start, onwards.clone().with_range(end)).await;
-        let mut stream = stream.map_err(|failure| Unavailable::no_quorum(failure.reason))?;
+        let mut stream = stream.map_err(|failure| Unavailable::NoQuorum(failure.reason))?;
         stream.watch(STAMP, Some(onwards)).await.map_err(|error| broken(snapshot.from, &error))?;
         let member = self.members.index_of(snapshot.from).expect("it is one of these");
         let subscription = Subscription { stream, member, family, incarnation: snapshot.seen.incarnation };
@@ -37,17 +37,17 @@ impl Client {
         let member = &self.members.all()[subscription.member];
         loop {
             let message = subscription.stream.message().await.map_err(|error| broken(member, &error))?;
-            let ended = || Unavailable(format!("{} has ended a watch", member.address));
+            let ended = || Unavailable::Other(format!("{} has ended a watch", member.address));
             let message = message.filter(|message| !message.canceled()).ok_or_else(ended)?;
             let Some(last) = message.events().last().and_then(Event::kv) else { continue };
             if last.key() != STAMP.as_bytes() {
                 let changes: Option<_> =
                     message.events().iter().map(|event| change(subscription.family, event)).collect();
-                return changes.ok_or_else(|| Unavailable(member.damaged(false).reason));
+                return changes.ok_or_else(|| Unavailable::Other(member.damaged(false).reason));
             }
             let stamp = message.header().map(|header| ObservedStamp::of(header, Some(last)));
             if stamp.and_then(|stamp| stamp.incarnation()) != Some(subscription.incarnation) {
-                return Err(Unavailable("the catalog has restarted".into()));
+                return Err(Unavailable::Other("the catalog has restarted".into()));
             }
         }
     }
@@ -62,5 +62,5 @@ fn change(family: &str, event: &Event) -> Option<Change> {
 }
 
 fn broken(member: &Endpoint, error: &etcd_client::Error) -> Unavailable {
-    Unavailable::no_quorum(member.explain(error).reason)
+    Unavailable::NoQuorum(member.explain(error).reason)
 }

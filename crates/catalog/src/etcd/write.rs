@@ -80,7 +80,9 @@ impl Client {
             true => self.send_until_answered(deadline, &transaction).await,
             false => self.send_once(deadline, &transaction).await.map(|claim| vec![claim]),
         };
-        for claim in claims.map_err(|error| if error.0.contains(FULL) { full() } else { error })? {
+        for claim in claims.map_err(|error| {
+            if matches!(&error, Unavailable::NoQuorum(said) if said.contains(FULL)) { full() } else { error }
+        })? {
             if self.confirm(&transaction, &claim, before, deadline).await? {
                 match claim.reply.stamp.current() {
                     _ if transaction.proof.is_none() => {}
@@ -104,9 +106,8 @@ impl Client {
     ) -> Result<Claim<'a>, Unavailable> {
         let member = self.own_member(deadline).await?;
         let answer = timeout_at(deadline, transaction.send(member)).await;
-        let answer =
-            answer.map_err(|_| Unavailable::no_quorum(format!("{} did not answer in time", member.address)))?;
-        answer.map_err(|failure| Unavailable::no_quorum(failure.reason))
+        let answer = answer.map_err(|_| Unavailable::NoQuorum(format!("{} did not answer in time", member.address)))?;
+        answer.map_err(|failure| Unavailable::NoQuorum(failure.reason))
     }
 
     /// Gives the answer that says that a copy has taken effect, or else those of all copies.
@@ -119,7 +120,7 @@ impl Client {
         let mut claims = vec![answer.value];
         // One copy may have succeeded, and have been overwritten since. So it is a refusal only if all were refused.
         let deadline = deadline.min(Instant::now() + LATE_ANSWERS_WITHIN);
-        let in_doubt = || Unavailable::no_quorum("a member stopped answering in the middle of a write".into());
+        let in_doubt = || Unavailable::NoQuorum("a member stopped answering in the middle of a write".into());
         loop {
             if let Some(success) = claims.pop_if(|claim| claim.has_written) {
                 return Ok(vec![success]);

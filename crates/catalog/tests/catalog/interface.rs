@@ -47,7 +47,7 @@ async fn check(mut cluster: Cluster, all: &[usize]) {
 /// A refusal is left in doubt if a member is half a second late with a copy of the request, so it is asked for again.
 async fn beyond_doubt<T>(write: impl AsyncFn() -> Result<T, Unavailable>) -> T {
     until("the write is answered", async || match write().await {
-        Err(Unavailable(reason)) if reason.contains("in the middle of a write") => None,
+        Err(Unavailable::NoQuorum(reason)) if reason.contains("in the middle of a write") => None,
         answer => Some(answer.unwrap()),
     })
     .await

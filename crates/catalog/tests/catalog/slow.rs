@@ -124,7 +124,9 @@ async fn members_do_not_disagree_because_one_overtakes_another() {
     let cluster = Cluster::etcd(3).await;
     fill(&cluster, ENTRIES, 1).await;
     let (client, _) = slow_client(&cluster, 3, Pace::Uneven(6)).await;
-    let list = async || client.list("runs/").await.inspect_err(|it| assert!(!it.0.contains("disagree"), "{it}")).ok();
+    let list = async || {
+        client.list("runs/").await.inspect_err(|it| assert!(!it.to_string().contains("disagree"), "{it}")).ok()
+    };
     assert_eq!(until("the list is read", list).await.len(), ENTRIES);
 }
 
@@ -156,5 +158,5 @@ async fn a_long_list_ends_when_the_quorum_is_lost() {
         cluster.kill(&[1, 2]).await;
     };
     let error = tokio::join!(list, lose).0.expect("the list goes on").unwrap_err();
-    assert!(error.0.starts_with("no catalog quorum"), "{error}");
+    assert!(matches!(error, baton_catalog::Unavailable::NoQuorum(_)), "{error}");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use baton_protocol::reasons::{KINDS, Kind};
+use baton_protocol::reasons::{Entry, MANUAL};
 use clap_complete::Shell;
 
 use crate::{
@@ -57,8 +57,8 @@ pub fn config(cli: &clap::Command, format: Format) -> Result<()> {
 /// The text of docs/reasons.md.
 pub fn reasons(format: Format) -> Result<()> {
     let mut page = include_str!("reasons.md").trim_end().to_owned();
-    for Kind { code, wordings, advice } in KINDS {
-        page += &format!("\n| `{code}` | {} | {advice} |", wordings[0]);
+    for Entry { code, wording, advice } in MANUAL {
+        page += &format!("\n| `{code}` | {wording} | {advice} |");
     }
     format.answer(&page, show::Lines::of_own(&page));
     Ok(())

@@ -59,6 +59,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         phase: Phase::Running,
         saved_version: *versions.end(),
         reason: None,
+        reason_code: None,
         place: None,
         iterations: Some(100),
         oldest_version: 1,

@@ -25,7 +25,7 @@ use super::{
     batches::Batches,
     layout::STAGED,
     message::{MirrorReply, MirrorRequest, Need},
-    state::{Look, is_overtaken, restarted},
+    state::Look,
 };
 use crate::fleet::Fleet;
 
@@ -65,7 +65,11 @@ impl Confirmer {
 
     /// Returns once writes that were staged in this term are confirmed, or later ones that have replaced them.
     pub async fn confirm(&self, term: Term, need: Need) -> Result<(), Unavailable> {
-        self.wait(need).await?.is_none_or(|confirmed_in| confirmed_in == term).then_some(()).ok_or_else(restarted)
+        self.wait(need)
+            .await?
+            .is_none_or(|confirmed_in| confirmed_in == term)
+            .then_some(())
+            .ok_or(Unavailable::Restarted)
     }
 
     /// Answers [`MirrorRequest::Confirm`]. It refuses while it asks another, so that no two wait for each other.
@@ -73,7 +77,7 @@ impl Confirmer {
         if self.is_asking.load(Relaxed) || *self.leader.lock() != self.fleet.me.name {
             return MirrorReply::Failed("another has cut a batch since".into());
         }
-        self.wait(need).await.map_or_else(|error| MirrorReply::Failed(error.0), MirrorReply::Confirmed)
+        self.wait(need).await.map_or_else(|error| MirrorReply::Failed(error.to_string()), MirrorReply::Confirmed)
     }
 
     /// For a worker that has had no round in this term.
@@ -87,7 +91,7 @@ impl Confirmer {
         }
         let (sender, outcome) = oneshot::channel();
         self.waiting.update(|waiting| waiting.push((need, sender)));
-        outcome.await.unwrap_or_else(|_| Err(restarted()))
+        outcome.await.unwrap_or(Err(Unavailable::Restarted))
     }
 
     fn is_confirmed(&self, need: &Need) -> bool {
@@ -118,7 +122,7 @@ impl Confirmer {
 
     /// All runs wait for the leader. So one that has frozen is given up sooner than the failure detector would.
     async fn ask(&self, leader: &Member, need: &Need, patience: Duration) -> Option<MirrorReply> {
-        let request = MirrorRequest::Confirm(need.clone());
+        let request = MirrorRequest::Confirm { need: need.clone() };
         let mut call = pin!(self.fleet.call(leader, &request));
         let ping = async || {
             sleep(LEAST_PATIENCE).await;
@@ -154,7 +158,7 @@ impl Confirmer {
             let (look, [staged]) = Look::with(&*fleet.catalog, [Range::prefix(STAGED)]).await?;
             let term = look.state.control.term;
             if !look.is_open() {
-                return Err(restarted());
+                return Err(Unavailable::Restarted);
             } else if staged.is_empty() && !need.is_empty() && done.is_none() {
                 return Ok(Some(term));
             }
@@ -172,7 +176,7 @@ impl Confirmer {
                     }
                 }
                 Err(_) if done.is_some() => return Ok(done),
-                Err(error) if is_overtaken(&error) && races < MOST_RACES => {
+                Err(Unavailable::Overtaken) if races < MOST_RACES => {
                     (asked, races) = (None, races + 1);
                     sleep(fleet.up_to(began.elapsed() * ((1 << races) - 2))).await;
                     self.note_leader(&Look::at(&*fleet.catalog).await?.state.confirmer);

@@ -11,7 +11,7 @@ use super::{
     message::Need,
     reports::report_key,
     roster::members,
-    state::{GATE, Look, Swaps, is_overtaken, restarted},
+    state::{GATE, Look, Swaps},
 };
 use crate::fleet::{Fleet, member_key, started_again};
 
@@ -27,7 +27,7 @@ pub(crate) async fn enrol(catalog: &dyn Catalog, confirmer: &Confirmer, name: &s
     loop {
         let ranges = [&member_key(name), &key, &staged_key(&key)].map(|key| Range::key(key));
         let (look, [listed, confirmed, staged]) = Look::with(catalog, ranges).await?;
-        let Some(listed) = listed.first().filter(|_| look.is_open()) else { return Err(restarted()) };
+        let Some(listed) = listed.first().filter(|_| look.is_open()) else { return Err(Unavailable::Restarted) };
         let value = members([&listed.value]).first().map(|member| enrolment(member).1);
         let conditions = [(listed.key.clone(), Some(listed.revision)), (GATE.into(), look.gate)];
         if overlay(&confirmed, &staged).get(&key) == value.as_ref()
@@ -44,7 +44,7 @@ pub(crate) async fn withdraw(fleet: &Fleet, process: &Member) -> Result<(), Unav
     loop {
         let (look, [confirmed, staged]) = Look::with(&*fleet.catalog, keys.each_ref().map(|it| Range::key(it))).await?;
         if !look.is_open() || look.state.control.confirmed().is_none() {
-            return Err(restarted());
+            return Err(Unavailable::Restarted);
         } else if members(confirmed.iter().chain(&staged).map(|it| &it.value)).iter().any(|it| !it.gone) {
             return Ok(());
         }
@@ -76,7 +76,7 @@ pub(crate) async fn forget(
         let look = Look::at(catalog).await?;
         let (mut swaps, mut state) = (Swaps::after(catalog, &look), look.state.clone());
         if !look.is_current() {
-            return Err(restarted());
+            return Err(Unavailable::Restarted);
         }
         // After the look, so that the commit fails if a later process has enrolled since.
         if let Some(life) = life
@@ -87,7 +87,7 @@ pub(crate) async fn forget(
         state.control.forgotten.insert(name.into());
         swaps.push(Write::Remove(report_key(name))).await?;
         match swaps.commit(state).await {
-            Err(error) if is_overtaken(&error) => {}
+            Err(Unavailable::Overtaken) => {}
             outcome => break outcome?,
         }
     };

@@ -22,7 +22,7 @@ use super::{
     open::close,
     opener::{NOTICE, Opener},
     reports::{Published, report_key},
-    state::{GATE, Look, pack, restarted, unpack},
+    state::{GATE, Look, pack, unpack},
 };
 use crate::fleet::Fleet;
 
@@ -56,9 +56,9 @@ pub(crate) struct Progress {
 impl Follower {
     pub async fn run(self: Arc<Self>) {
         let Self { fleet, gate, local, .. } = &*self;
-        gate.explain(Unavailable(format!("{} has not been able to read its disk yet", fleet.me.name)));
+        gate.explain(Unavailable::Other(format!("{} has not been able to read its disk yet", fleet.me.name)));
         local.read_disk().await;
-        gate.explain(Unavailable::no_quorum("it has not answered yet".into()));
+        gate.explain(Unavailable::NoQuorum("it has not answered yet".into()));
         fleet.until_listed().await;
         let (mut watch, mut retry) = (Watch::new(gate.raw.clone(), Range::key(GATE)), FIRST_RETRY);
         loop {
@@ -103,17 +103,17 @@ impl Follower {
         let verdict = match self.overlooked.peek(|it| *it) {
             _ if !look.is_current() => Err(Rejection::Outdated),
             Some(_) if look.is_open() => Ok(()),
-            Some(_) => return Err(restarted()),
+            Some(_) => return Err(Unavailable::Restarted),
             None => local.handle_control(control),
         };
         self.is_foreign.store(matches!(verdict, Err(Rejection::OtherCluster)), Relaxed);
         match verdict {
             Err(Rejection::OtherCluster) => {
                 let advice = "Give it that cluster's --catalog, or an empty --dir";
-                Err(Unavailable(format!("the disk of {} belongs to another cluster. {advice}", fleet.me.name)))
+                Err(Unavailable::Other(format!("the disk of {} belongs to another cluster. {advice}", fleet.me.name)))
             }
             Err(Rejection::Outdated) => {
-                gate.explain(restarted());
+                gate.explain(Unavailable::Restarted);
                 let own = Reports::from([(fleet.me.name.clone(), local.head().await.report)]);
                 close(catalog, &look, &own).await.map(|()| Some(Duration::ZERO))
             }
@@ -137,7 +137,7 @@ impl Follower {
                 progress.opener.take_if(|opener| opener.term != term);
                 let opener = progress.opener.get_or_insert_with(|| Opener::new(term));
                 let (reason, pause) = opener.step(fleet, local, notice.first()).await?;
-                gate.explain(Unavailable(reason));
+                gate.explain(reason);
                 Ok(Some(pause))
             }
         }

@@ -11,7 +11,7 @@ use tokio::{sync::Notify, time::timeout};
 
 use super::{
     layout::{staged_key, staged_range, unstage},
-    state::{GATE, Look, restarted},
+    state::{GATE, Look},
 };
 
 /// A caller is told after this long what the catalog is waiting for.
@@ -95,7 +95,7 @@ impl Gate {
     async fn pass(&self) -> Result<Pass, Unavailable> {
         timeout(TIMEOUT, self.verdict.wait(|verdict| verdict.0)).await.map_err(|_| {
             let obstacle = self.verdict.peek(|verdict| verdict.1.clone());
-            obstacle.unwrap_or_else(|| Unavailable::no_quorum("it has not answered yet".into()))
+            obstacle.unwrap_or_else(|| Unavailable::NoQuorum("it has not answered yet".into()))
         })
     }
 
@@ -151,7 +151,7 @@ impl Gate {
                 self.raw.transact(&Vec::from_iter(conditions.chain([(GATE.into(), pass.gate)])), writes).await?;
             if self.raw.era() != pass.era {
                 self.void(pass);
-                return if is_written { Err(restarted()) } else { Ok(false) };
+                return if is_written { Err(Unavailable::Restarted) } else { Ok(false) };
             } else if is_written {
                 return Ok(true);
             }

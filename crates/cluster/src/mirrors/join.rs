@@ -6,12 +6,7 @@ use baton_catalog::Unavailable;
 use baton_host::Shared;
 use tokio::time::sleep;
 
-use super::{
-    enrolment::enrol,
-    follow::Follower,
-    migration,
-    state::{Look, restarted},
-};
+use super::{enrolment::enrol, follow::Follower, migration, state::Look};
 
 const RETRY: Duration = Duration::from_millis(100);
 const RETRY_PER_MEMBER: Duration = Duration::from_millis(5);
@@ -41,7 +36,7 @@ async fn join(follower: &Follower, has_joined: &Shared<bool>) -> Result<(), Unav
     if !fleet.is_leaving()
         && !(local.has_sound_disk().await && (!fleet.was_struck_off() || fleet.reaches_another().await))
     {
-        return Err(Unavailable(format!("{name} cannot keep a copy of the catalog")));
+        return Err(Unavailable::Other(format!("{name} cannot keep a copy of the catalog")));
     }
     enrol(catalog, confirmer, name).await?;
     follower.step().await?;
@@ -56,7 +51,7 @@ async fn join(follower: &Follower, has_joined: &Shared<bool>) -> Result<(), Unav
         let control = Look::at(catalog).await?.state.control;
         let is_needed =
             control.base.iter().flat_map(|base| base.rosters()).any(|roster| roster.machine_of(name).is_some());
-        (!is_needed && control.confirmed().is_some()).then(|| fleet.note_retirement()).ok_or_else(restarted)?;
+        (!is_needed && control.confirmed().is_some()).then(|| fleet.note_retirement()).ok_or(Unavailable::Restarted)?;
     }
     Ok(())
 }

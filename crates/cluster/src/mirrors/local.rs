@@ -21,8 +21,8 @@ use super::{
     copy::{Contents, Files, Head},
     gate::Gate,
     layout::{Changes, MIRRORED, REVOKED},
-    message::{Batch, DISK_SAYS, MirrorReply, bridges},
-    state::{Look, Pages, restarted},
+    message::{Batch, MirrorReply, bridges},
+    state::{Look, Pages},
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
@@ -206,14 +206,14 @@ impl LocalMirror {
         let admits = |rule: &Option<Mirror<String>>| rule.as_ref().is_some_and(|rule| rule.admits(term.tag));
         if !self.rule.peek(admits) {
             self.gate.doubts.notify_one();
-            timeout(TERM_TIMEOUT, self.rule.until(admits)).await.map_err(|_| failed(restarted()))?;
+            timeout(TERM_TIMEOUT, self.rule.until(admits)).await.map_err(|_| failed(Unavailable::Restarted))?;
         }
         let (files, snapshot) = &mut *self.files.lock().await;
         snapshot.take_if(|snapshot| snapshot.until.term != term);
         let copy = files.head.report.position();
         let has = snapshot.as_ref().map(|snapshot| snapshot.from).or(copy);
         if has >= Some(header.position) {
-            return Err(if snapshot.is_some() { MirrorReply::Behind(has) } else { failed(restarted()) });
+            return Err(if snapshot.is_some() { MirrorReply::Behind(has) } else { failed(Unavailable::Restarted) });
         } else if !has.is_some_and(|has| bridges(since, term, has)) {
             if !is_all_known {
                 return Err(MirrorReply::Behind(has));
@@ -237,7 +237,7 @@ impl LocalMirror {
             None => files.head.contents.clone(),
         };
         let report = self.with_rule(|rule| rule.handle_batch(&header).map(|()| rule.report().clone()));
-        let report = report.map_err(|_| failed(restarted()))?;
+        let report = report.map_err(|_| failed(Unavailable::Restarted))?;
         contents.append(&*files.disk, changes).await.map_err(unsynced)?;
         let confirmed = Some(since)
             .filter(|since| since.term == term)
@@ -268,7 +268,7 @@ impl LocalMirror {
             Some((from, until)) if before.is_open() && after.is_open() && before.state.control.term == until.term => {
                 Ok(Snapshot { contents, from: from.position, until })
             }
-            _ => Err(failed(restarted())),
+            _ => Err(failed(Unavailable::Restarted)),
         }
     }
 
@@ -284,8 +284,9 @@ impl LocalMirror {
     /// One step of that.
     pub async fn read_part(&self, position: Position, part: u64) -> Result<Changes, Unavailable> {
         let files = &mut self.files.lock().await.0;
-        let unread =
-            |cause: &dyn std::fmt::Display| Unavailable(format!("a copy of the catalog cannot be read: {cause}"));
+        let unread = |cause: &dyn std::fmt::Display| {
+            Unavailable::Other(format!("a copy of the catalog cannot be read: {cause}"))
+        };
         if files.head.report.position() != Some(position) {
             return Err(unread(&"it has changed"));
         }
@@ -336,10 +337,10 @@ impl LocalMirror {
 }
 
 fn failed(error: Unavailable) -> MirrorReply {
-    MirrorReply::Failed(error.0)
+    MirrorReply::Failed(error.to_string())
 }
 
 fn unsynced(error: io::Error) -> MirrorReply {
     tracing::warn!(%error, "cannot keep a copy of the catalog");
-    MirrorReply::Failed(format!("{DISK_SAYS}{error}"))
+    MirrorReply::DiskFailed(error.to_string())
 }

@@ -15,9 +15,10 @@ const SMALL_BYTES: usize = 256 << 10;
 
 /// A call about the catalog's mirrors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum MirrorRequest {
     /// To the worker that cuts the batches. Gets [`MirrorReply::Confirmed`].
-    Confirm(Need),
+    Confirm { need: Need },
     /// From that worker. Gets [`MirrorReply::Synced`] or [`MirrorReply::Behind`].
     Sync(Box<Batch>),
 }
@@ -45,9 +46,6 @@ pub(crate) fn bridges(since: Position, term: Term, copy: Position) -> bool {
     copy == since || (copy.term == term && copy > since)
 }
 
-/// How a [`MirrorReply::Failed`] begins if the disk has said why it does not take a batch.
-pub(crate) const DISK_SAYS: &str = "the disk says: ";
-
 /// The answer to a [`MirrorRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MirrorReply {
@@ -59,6 +57,8 @@ pub enum MirrorReply {
     Behind(Option<Position>),
     /// Its disk has not taken the batch.
     Unsynced,
+    /// The same, and the disk has said why.
+    DiskFailed(String),
     /// Why there is no other answer.
     Failed(String),
     /// It has got further with a large snapshot. The batch is to be sent again.

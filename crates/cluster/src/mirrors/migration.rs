@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{
     copy::read_sealed,
     layout::{REVOKED, RUNS},
-    state::{GATE, Look, Pages, restarted},
+    state::{GATE, Look, Pages},
 };
 use crate::{
     fleet::Fleet,
@@ -98,8 +98,9 @@ pub(crate) fn has_heard_a_witness(marker: &[Entry]) -> bool {
 
 /// Comes before this worker's report to a catalog that has no cluster.
 pub(crate) async fn contribute(catalog: &dyn Catalog, look: &Look, disk: &dyn Disk) -> Result<(), Unavailable> {
-    let unread =
-        |error| Unavailable(format!("a worker cannot read what the release before has left on its disk: {error}"));
+    let unread = |error| {
+        Unavailable::Other(format!("a worker cannot read what the release before has left on its disk: {error}"))
+    };
     let give = async |path: String| {
         let age = read_sealed::<Age>(disk, &path).await.map_err(unread)?;
         let Some((age, record)) = age.zip(read_sealed::<RunRecord>(disk, &path).await.map_err(unread)?) else {
@@ -138,7 +139,7 @@ async fn merge(
         let answer = catalog.read(&[found, gate]).await?;
         let (found, gate) = (answer[0].first(), answer[1].first().map(|entry| entry.revision));
         if gate != look.gate {
-            return Err(restarted());
+            return Err(Unavailable::Restarted);
         }
         let value =
             change(found.map_or(&[], |entry| &entry.value)).filter(|value| found.is_none_or(|it| it.value != value));

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use baton_catalog::{Catalog, Range, Unavailable, Write};
 use baton_mirror::{Obstacle, Position, Reports, Source};
-use baton_protocol::{copies::Member, visible::TOO_FEW_WORKERS};
+use baton_protocol::copies::Member;
 
 use super::{
     enrolment::enrolment,
@@ -31,7 +31,7 @@ pub(crate) enum Attempt {
     /// The catalog is worth another look.
     Over,
     /// Clients are told this.
-    Waits(String),
+    Waits(Unavailable),
     /// This other worker has the newest copy, so it or one with the same must open.
     LeftTo(String, Position),
 }
@@ -84,7 +84,7 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             let reason = format!("{NO_COPY}, such as {}", name_some(names.iter().copied()));
             return Ok(Attempt::Waits(with_outsiders(fleet, reason, names.into_iter()).await));
         }
-        _ if machines(&members) < 2 => return Ok(Attempt::Waits(format!("{TOO_FEW_WORKERS}: {ONE_MACHINE}"))),
+        _ if machines(&members) < 2 => return Ok(Attempt::Waits(Unavailable::TooFewWorkers(ONE_MACHINE.into()))),
         Ok(Source::Catalog) => {}
         Ok(Source::Mirror(holder)) => {
             let newest = base.expect("it has opened");
@@ -98,7 +98,7 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             state.control.found(catalog.new_revision(), roster);
             founded = [migration::former_members(fleet, &witnesses, &members).await?, members.clone()].concat();
         }
-        Err(Obstacle::SeveralClusters) => return Ok(Attempt::Waits(SEVERAL_CLUSTERS.into())),
+        Err(Obstacle::SeveralClusters) => return Ok(Attempt::Waits(Unavailable::Closed(SEVERAL_CLUSTERS.into()))),
     }
 
     let mut swaps = Swaps::after(catalog, &look);
@@ -193,7 +193,7 @@ const SEVERAL_CLUSTERS: &str = "the workers of this catalog have the disks of mo
 const NO_COPY: &str = "the catalog has restarted and has lost writes, so runs wait for a worker that has a copy of them. \
                        Start those that are down";
 
-async fn unheard_reason(fleet: &Arc<Fleet>, names: impl Iterator<Item = &String> + Clone) -> String {
+async fn unheard_reason(fleet: &Arc<Fleet>, names: impl Iterator<Item = &String> + Clone) -> Unavailable {
     let reason = format!(
         "the catalog has restarted and may have lost writes, so runs wait for the workers that would know: {}. \
          Start them, or run `baton forget WORKER` for each that is gone for good",
@@ -202,21 +202,21 @@ async fn unheard_reason(fleet: &Arc<Fleet>, names: impl Iterator<Item = &String>
     with_outsiders(fleet, reason, names).await
 }
 
-async fn with_outsiders(fleet: &Arc<Fleet>, mut reason: String, names: impl Iterator<Item = &String>) -> String {
+async fn with_outsiders(fleet: &Arc<Fleet>, mut reason: String, names: impl Iterator<Item = &String>) -> Unavailable {
     let _ = fleet.refresh().await;
     let outsiders = name_some(fleet.outsiders(names).iter());
     if !outsiders.is_empty() {
         reason += &format!(". These are running, but cannot reach this catalog or were given another: {outsiders}");
     }
-    reason
+    Unavailable::Closed(reason)
 }
 
-fn founders_reason(more: Option<usize>) -> String {
+fn founders_reason(more: Option<usize>) -> Unavailable {
     let remedy = match more {
         Some(more) => format!("Start at least {more} more, or give the workers a lower --bootstrap-expect"),
         None => "Start those, or give the workers of a new cluster --bootstrap-expect with their number".into(),
     };
-    format!(
-        "{TOO_FEW_WORKERS}: all that answer have empty disks, or those of format 8, so this is a new cluster or one whose other machines have its data. {remedy}"
-    )
+    Unavailable::TooFewWorkers(format!(
+        "all that answer have empty disks, or those of format 8, so this is a new cluster or one whose other machines have its data. {remedy}"
+    ))
 }

@@ -28,12 +28,12 @@ const PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(3);
 
 /// The opener's lease, and what it tells the others.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Notice {
     term: Term,
     /// The [`life`](baton_protocol::copies::Member::life) of the opener.
     opener: u64,
-    reason: String,
+    reason: Unavailable,
     /// Whoever has this copy is to take over.
     newest: Option<Position>,
 }
@@ -62,7 +62,7 @@ impl Opener {
         fleet: &Arc<Fleet>,
         local: &LocalMirror,
         entry: Option<&Entry>,
-    ) -> Result<(String, Duration), Unavailable> {
+    ) -> Result<(Unavailable, Duration), Unavailable> {
         let revision = entry.map(|entry| entry.revision);
         if self.seen.0 != revision {
             self.seen = (revision, Instant::now());
@@ -70,10 +70,8 @@ impl Opener {
         let found = entry.and_then(|entry| unpack::<Notice>(&entry.value).ok()).filter(|it| it.term == self.term);
         let (copy, is_expired) = (local.head().await.report.position(), self.seen.1.elapsed() > LEASE);
         let is_own = |it: &Notice| if it.newest.is_some() { it.newest == copy } else { it.opener == fleet.me.life };
-        let reason = found
-            .as_ref()
-            .map_or("the catalog has just started, and is hearing its workers", |it| &it.reason)
-            .to_owned();
+        let at_first = || Unavailable::Closed("the catalog has just started, and is hearing its workers".into());
+        let reason = found.as_ref().map_or_else(at_first, |it| it.reason.clone());
         if self.began.elapsed() > self.warn_after {
             tracing::warn!("{reason}");
             self.warn_after *= 4;

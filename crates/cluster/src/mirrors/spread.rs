@@ -10,10 +10,7 @@ use std::{
 
 use baton_catalog::Unavailable;
 use baton_mirror::{Control, Header, Position};
-use baton_protocol::{
-    Digest,
-    visible::{TOO_FEW_WORKERS, UNSYNCED},
-};
+use baton_protocol::{Digest, visible::UNSYNCED};
 use baton_store::LocalStores;
 use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -22,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     history::History,
     layout::Changes,
-    message::{Batch, DISK_SAYS, MirrorReply, MirrorRequest, bridges},
+    message::{Batch, MirrorReply, MirrorRequest, bridges},
 };
 use crate::fleet::{Fleet, find, name_some};
 
@@ -119,7 +116,7 @@ impl Spreader {
             if !control.is_enough(may_sync) {
                 let has_answered = |name: &String| may_sync(name) || unsynced.contains(name);
                 return Err(match control.is_enough(has_answered) {
-                    true => Unavailable(format!("{UNSYNCED}{detail}")),
+                    true => Unavailable::Unsynced(format!("{UNSYNCED}{detail}")),
                     false => too_few(control, mirrors(control).into_iter().filter(|name| !has_answered(name))),
                 });
             }
@@ -138,8 +135,8 @@ impl Spreader {
                         asked.insert(name.clone(), true);
                         copying.insert(name);
                     }
-                    MirrorReply::Failed(cause) if cause.starts_with(DISK_SAYS) => {
-                        detail = format!(" (on {name} {cause})");
+                    MirrorReply::DiskFailed(cause) => {
+                        detail = format!(" (on {name} the disk says: {cause})");
                         unsynced.insert(name.clone());
                         failed.insert(name);
                         continue 'asking;
@@ -234,5 +231,5 @@ fn too_few<'a>(control: &Control<String>, absent: impl Iterator<Item = &'a Strin
             format!("It waits for {names}. Start them, or run `baton forget WORKER` for each that is gone for good")
         }
     };
-    Unavailable(format!("{TOO_FEW_WORKERS}: {copies} machines must have a change on disk before it is shown. {remedy}"))
+    Unavailable::TooFewWorkers(format!("{copies} machines must have a change on disk before it is shown. {remedy}"))
 }

@@ -69,7 +69,7 @@ pub(crate) fn pack(value: &impl Stored) -> Bytes {
 
 pub(crate) fn unpack<T: Stored>(value: &[u8]) -> Result<T, Unavailable> {
     stored::decode(&snap::raw::Decoder::new().decompress_vec(value).unwrap_or_default())
-        .map_err(|error| Unavailable(format!("the catalog was written by another release of Baton ({error})")))
+        .map_err(|error| Unavailable::Other(format!("the catalog was written by another release of Baton ({error})")))
 }
 
 /// One read of the state.
@@ -161,28 +161,13 @@ impl<'a> Swaps<'a> {
         all.push(Write::put(State::KEY, pack(&state), revision));
         all.extend((gate != look.gate).then(|| Write::put(GATE, Bytes::new(), revision)));
         if !catalog.transact(&[(State::KEY.into(), look.revision)], &all).await? {
-            return Err(Unavailable(OVERTAKEN.into()));
+            return Err(Unavailable::Overtaken);
         } else if catalog.era() != look.era {
-            return Err(restarted());
+            return Err(Unavailable::Restarted);
         }
         (*look, *bytes) = (Look { state, revision: Some(revision), gate, era: look.era }, 0);
         Ok(look.clone())
     }
-}
-
-const OVERTAKEN: &str = "another worker was writing to the catalog at the same moment; ask again";
-
-/// Whether [`Swaps`] have failed as someone else has changed the state.
-pub(crate) fn is_overtaken(error: &Unavailable) -> bool {
-    error.0 == OVERTAKEN
-}
-
-pub(crate) fn has_restarted(error: &Unavailable) -> bool {
-    error.0 == restarted().0
-}
-
-pub(crate) fn restarted() -> Unavailable {
-    Unavailable("the catalog has just restarted; ask again".into())
 }
 
 /// Reads all that is under some prefixes, in pages that are as of different moments. The first has the start of every prefix.

@@ -96,7 +96,7 @@ impl Worker {
     async fn check_parent(&self, fork: &RunRecord, (id, uid): (&str, Option<String>)) -> Result<(), Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let meant = uid.or(entry.live().map(|parent| parent.facts.submission.to_string()));
-        let submission = self.parts.submissions.load(fork).await.map_err(Refusal::Unavailable)?;
+        let submission = self.parts.submissions.load(fork).await?;
         let is_its_parent = match submission.inheritance.parent {
             Some(parent) => meant.is_none_or(|meant| meant == parent.to_string()),
             // Disk format 9 has no parent's uid.

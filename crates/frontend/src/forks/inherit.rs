@@ -91,7 +91,7 @@ impl Worker {
         let (coordinator, record) = (&self.parts.coordinator, &parent.record);
         // The parent need not have been stored yet.
         let then = match record.refreshes.is_some() && descent.base > 0 {
-            true => coordinator.submission_at(record, descent.base).await.map_err(Refusal::Unavailable)?,
+            true => coordinator.submission_at(record, descent.base).await?,
             false => parent.submission.clone(),
         };
         let checked = self.derive((record, &then), &request, &descent).await?;
@@ -251,8 +251,8 @@ impl Worker {
             }
         }
         if record.facts.stops_after.is_none() {
-            let files = coordinator.files_of_refreshes(from, &recent, base).await;
-            self.copy_as_named((from, &record.run), files.map_err(Refusal::Unavailable)?).await?;
+            let files = coordinator.files_of_refreshes(from, &recent, base).await?;
+            self.copy_as_named((from, &record.run), files).await?;
         }
         Ok(Some(self.keep(&record.run, stored::encode(&Refreshes { earlier: None, recent })).await?.digest))
     }

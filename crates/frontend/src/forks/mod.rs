@@ -64,7 +64,7 @@ impl Worker {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         let record = self.meant(&entry, id, uid).await?.clone();
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
-        let submission = self.parts.submissions.load(&record).await.map_err(Refusal::Unavailable)?;
+        let submission = self.parts.submissions.load(&record).await?;
         let shape = if record.is_of_other_edition() {
             let submission = submission.clone();
             self.compute(move || Shape::as_stored(&submission)).await??

@@ -1,73 +1,127 @@
-//! The stable code of a run's reason.
-//!
-//! Only the reason's text is stored and sent, and the code is looked up when a status is written as JSON. So the two
-//! cannot disagree, and the records of earlier releases have codes too.
+//! Why a run waits or has failed: a code for programs, Baton itself among them, and words for people.
 
 mod table;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-pub use table::KINDS;
+use std::{fmt, ops::Deref};
 
-use crate::view::{Phase, RunStatus};
+use serde::{Deserialize, Serialize};
+pub use table::{Code, Entry, MANUAL};
 
-/// The reasons that call for the same action.
-pub struct Kind {
-    /// What programs know it by.
-    pub code: &'static str,
-    /// How its reasons begin, with `…` for any text.
-    pub wordings: &'static [&'static str],
-    /// What to do, in Markdown.
-    pub advice: &'static str,
+use crate::{
+    halt::Halt,
+    pause::Condition,
+    record::RunRecord,
+    text::LongText,
+    view::{Phase, Refusal, RunStatus},
+};
+
+/// See the module.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredReason")]
+pub struct Reason {
+    /// What kind it is.
+    pub code: Code,
+    text: LongText,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredReason {
+    Coded {
+        code: Code,
+        text: LongText,
+    },
+    /// Before release 0.2.0.
+    Words(LongText),
+}
+
+impl From<StoredReason> for Reason {
+    fn from(stored: StoredReason) -> Self {
+        match stored {
+            StoredReason::Coded { code, text } => Self { code, text },
+            StoredReason::Words(text) => Self { code: Code::Other, text },
+        }
+    }
+}
+
+impl Reason {
+    /// The `text` names the workers, files or steps concerned, and never quotes the run's data.
+    pub fn new(code: Code, text: impl fmt::Display) -> Self {
+        Self { code, text: text.to_string().into() }
+    }
+
+    /// This reason, and after it a lesser one, if there is any.
+    pub fn and(self, lesser: Option<Self>) -> Self {
+        lesser.map(|lesser| Self::new(self.code, format_args!("{self}; {lesser}"))).unwrap_or(self)
+    }
+}
+
+impl Deref for Reason {
+    type Target = str;
+
+    fn deref(&self) -> &str {
+        &self.text
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.text.fmt(f)
+    }
+}
+
+/// What keeps a run from going on also keeps a request about it from being answered.
+impl From<Reason> for Refusal {
+    fn from(reason: Reason) -> Self {
+        Self::Unavailable(reason.to_string())
+    }
 }
 
 impl RunStatus {
-    /// The code of its reason, if it has one.
-    pub fn reason_code(&self) -> Option<&'static str> {
-        let reason = self.reason.as_deref()?;
-        Some(if self.phase == Phase::Failed { "failed" } else { code_of(reason) })
+    /// Replaces its reason.
+    pub fn explain(&mut self, reason: &Reason) {
+        (self.reason, self.reason_code) = (Some(reason.to_string()), Some(reason.code));
+    }
+
+    /// Shows it as paused.
+    pub fn pause_for(&mut self, reason: &Reason) {
+        self.phase = Phase::Paused;
+        self.explain(reason);
     }
 }
 
-/// A reason may go on with another, so the wording that begins it counts, and of several the longest.
-fn code_of(reason: &str) -> &'static str {
-    let wordings = KINDS.iter().flat_map(|kind| kind.wordings.iter().map(|wording| (*wording, kind.code)));
-    let fitting = wordings.filter(|(wording, _)| fits(wording, reason));
-    fitting.max_by_key(|(wording, _)| (!wording.starts_with('…'), wording.len())).map_or("other", |(_, code)| code)
-}
-
-fn fits(wording: &str, reason: &str) -> bool {
-    let mut parts = wording.split('…');
-    let rest = parts.next().and_then(|first| reason.strip_prefix(first));
-    rest.and_then(|rest| parts.try_fold(rest, |rest, part| Some(rest.split_once(part)?.1))).is_some()
-}
-
-impl Serialize for RunStatus {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct WithCode<'a> {
-            #[serde(flatten, with = "RunStatus")]
-            status: &'a RunStatus,
-            reason_code: Option<&'static str>,
+impl RunRecord {
+    /// The code of one of its reasons. For one that was stored without, the rest of the record tells it.
+    pub(crate) fn code_of(&self, reason: &Reason) -> Code {
+        match (&self.halt, &self.pause) {
+            _ if reason.code != Code::Other => reason.code,
+            _ if self.phase == Phase::Failed => Code::Failed,
+            _ if self.phase.has_ended() => Code::Recovered,
+            (Some(Halt::Quarantine(_)), _) => Code::CrashesWorkers,
+            (Some(Halt::OverQuota(_)), _) => Code::OverQuota,
+            _ if self.held => Code::PausedByUser,
+            _ if self.replay_error.is_some() => Code::VersionsOutOfReach,
+            (_, Some(Condition::Room(_))) => Code::TooLittleRoom,
+            (_, Some(Condition::Batch { .. })) => Code::AwaitingBatch,
+            (_, Some(Condition::Input)) => Code::InputMissing,
+            (_, Some(Condition::Halted)) => Code::Halted,
+            (_, Some(Condition::Copy)) => Code::VersionsOutOfReach,
+            (_, Some(Condition::Vote { .. })) => Code::InputUnconfirmed,
+            // Whatever else it waited for, this is what it will pause for.
+            (_, None) => Code::OtherRelease,
         }
-        match serializer.is_human_readable() {
-            true => WithCode { status: self, reason_code: self.reason_code() }.serialize(serializer),
-            false => Self::serialize(self, serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for RunStatus {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::deserialize(deserializer)
     }
 }
 
 #[test]
-fn the_first_and_most_exact_wording_gives_the_code() {
-    assert_eq!(code_of("too few workers: only one is in reach"), "too_few_workers");
-    assert_eq!(code_of("too few workers confirm what is in `days/3`"), "input_unconfirmed");
-    assert_eq!(code_of("w1 is left out, as its disk does not answer"), "disk_stalled");
-    assert_eq!(code_of("retrying: w2 was lost; w1 is left out, as its disk does not answer"), "retrying");
-    assert_eq!(code_of("number 3 in the queue: it needs memory"), "queued");
-    assert_eq!(code_of("number 3 of a later release"), "other");
+fn a_reason_of_an_earlier_or_a_later_release_opens() {
+    let own = Reason::new(Code::TooFewDisks, "words");
+    let stored =
+        [r#"{"code":"too_few_disks","text":"words"}"#, r#""words""#, r#"{"code":"new","text":"words","more":1}"#];
+    assert_eq!(serde_json::to_string(&own).unwrap(), stored[0]);
+    for (json, code) in stored.into_iter().zip([own.code, Code::Other, Code::Other]) {
+        let value: serde_json::Value = serde_json::from_str(json).unwrap();
+        assert_eq!(serde_json::from_str::<Reason>(json).unwrap(), Reason::new(code, "words"));
+        assert_eq!(crate::message::decode(&crate::message::encode(&[], &value)), Ok(Reason::new(code, "words")));
+    }
 }

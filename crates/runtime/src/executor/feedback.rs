@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use baton_columns::{Batch, ipc};
 use baton_host::{MANY_BYTES, Shared};
 use baton_plan::{EvalError, Graph, Role, StageId};
-use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger};
+use baton_protocol::{BEFORE_LOOP, Digest, Rank, Version, checkpoint::VersionOutput, ledger::Ledger, reasons::Reason};
 use baton_sandbox::ensure_memory;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
@@ -45,7 +45,7 @@ pub trait Feedback: Send + Sync {
     /// One more split of this wave for a worker's stage to read before the loop, if any is left for it.
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece>;
     /// A worker cannot make its files durable, for this reason; or it can again.
-    fn obstacle(&self, reporter: Rank, obstacle: Option<String>);
+    fn obstacle(&self, reporter: Rank, obstacle: Option<Reason>);
     /// A worker has long been waiting for this; or it no longer is.
     fn hindrance(&self, reporter: Rank, hindrance: Option<Hindrance>);
     /// A worker cannot finish a version.

@@ -28,7 +28,7 @@ impl Executor {
         let mut has_failed = false;
         let mut report = |error: NotDurable| {
             has_failed = true;
-            self.send(self.start.coordinator, Body::Obstacle(Some(error.to_string())));
+            self.send(self.start.coordinator, Body::Obstacle(Some(error.reason())));
         };
         let (store, run) = (&self.executors.store, &self.start.run);
         while let Err(error) = store.put_reporting(run, name, contents.clone(), &mut report).await {
@@ -57,7 +57,11 @@ impl Executor {
             self.needs_relay.store(true, Relaxed);
         }
         let coordinator = self.start.coordinator;
-        match self.fleet.call(&self.start.worker_group[coordinator], &Request::File(self.start.fence, file)).await {
+        match self
+            .fleet
+            .call(&self.start.worker_group[coordinator], &Request::File { fence: self.start.fence, name: file })
+            .await
+        {
             Ok(Reply::File(Some(contents))) if Digest::of(&contents) == file.digest => Ok(contents),
             Ok(_) if needs_relay => search().await,
             Ok(_) => Err(missing()),

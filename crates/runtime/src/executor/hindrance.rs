@@ -5,7 +5,10 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_cluster::Fleet;
 use baton_connectors::ReadDelay;
-use baton_protocol::Rank;
+use baton_protocol::{
+    Rank,
+    reasons::{Code, Reason},
+};
 use tokio::time::{sleep, timeout};
 
 use super::{Executor, Feedback};
@@ -45,8 +48,8 @@ pub(super) async fn report_while_planning<T>(
 
 fn silent_bucket(fleet: &Fleet, start: &Start) -> Option<Hindrance> {
     let is_silent = baton_connectors::bucket_silence(&start.definition.data) >= LONG_SILENCE;
-    let reason = is_silent.then(|| format!("{} gets no answer from the object store", fleet.me.name))?;
-    Some(Hindrance { reason, is_pause: false })
+    let text = is_silent.then(|| format!("{} gets no answer from the object store", fleet.me.name))?;
+    Some(Hindrance { reason: Reason::new(Code::ObjectStoreSilent, text), is_pause: false })
 }
 
 impl Executor {
@@ -63,7 +66,9 @@ impl Executor {
     }
 
     fn hindrance(&self) -> Option<Hindrance> {
-        let pause = self.stuck_connections().map(|reason| Hindrance { reason, is_pause: true });
+        let pause = self
+            .stuck_connections()
+            .map(|text| Hindrance { reason: Reason::new(Code::ConnectionsStuck, text), is_pause: true });
         let reads = !self.is_prepared.peek(|it| *it) || self.plan.graph.inputs.iter().any(|input| input.is_stream);
         pause
             .or_else(|| reads.then(|| silent_bucket(&self.fleet, &self.start)).flatten())
@@ -73,8 +78,11 @@ impl Executor {
     fn delayed_read(&self) -> Option<Hindrance> {
         let me = &self.fleet.me.name;
         let reason = match self.read_retries.delay()? {
-            ReadDelay::Overdue(path) => format!("{me} gets no answer from the object store in time for `{path}`"),
-            ReadDelay::Failed(error) => format!("retrying: {me}: {}", error.summary()),
+            ReadDelay::Overdue(path) => Reason::new(
+                Code::ObjectStoreSilent,
+                format!("{me} gets no answer from the object store in time for `{path}`"),
+            ),
+            ReadDelay::Failed(error) => Reason::new(Code::Retrying, format!("retrying: {me}: {}", error.summary())),
         };
         Some(Hindrance { reason, is_pause: false })
     }

@@ -99,7 +99,7 @@ impl Executor {
                     fan_out::heartbeat(&self.fleet, worker_group, to, *fence, self.backlog(), has_joined).await
                 }
                 Err(_) => {
-                    let answer = self.fleet.call(&worker_group[to], &Request::IsRunning(*fence)).await;
+                    let answer = self.fleet.call(&worker_group[to], &Request::IsRunning { fence: *fence }).await;
                     answer.map(drop).map_err(|error| RetryableFailure::lost(to, &error))
                 }
             };
@@ -121,7 +121,7 @@ impl Executor {
             Some(grid) => {
                 for hub in grid.hubs() {
                     let row = grid.row_of(hub).filter(|&rank| rank != self.start.coordinator).map(&mut take).collect();
-                    self.send(hub, Body::OpenRow(open.clone(), row));
+                    self.send(hub, Body::OpenRow { open: open.clone(), own: row });
                 }
                 self.start.coordinator..self.start.coordinator + 1
             }
@@ -158,7 +158,7 @@ impl Executor {
 
     /// `Checkpoint` has passed through all of this worker's stages.
     pub(super) fn send_checkpoint(self: &Arc<Self>, version: Version, checkpoint: Checkpoints) {
-        self.send(self.hub_of(self.topology.rank), Body::Checkpoint(version, checkpoint));
+        self.send(self.hub_of(self.topology.rank), Body::Checkpoint { version, checkpoints: checkpoint });
     }
 
     /// Who stands between a worker and the coordinator. Without a grid that is the coordinator itself.
@@ -176,7 +176,7 @@ impl Executor {
         merged.merge(checkpoint);
         if *passed_on + merged.workers == row || merged.bytes() >= MAX_MERGED_BYTES {
             *passed_on += merged.workers;
-            self.send(self.start.coordinator, Body::Checkpoint(version, std::mem::take(merged)));
+            self.send(self.start.coordinator, Body::Checkpoint { version, checkpoints: std::mem::take(merged) });
         }
         if *passed_on == row {
             checkpoints.remove(&version);

@@ -25,7 +25,7 @@ impl Executor {
             return self.link(to).send(stream, &message.encode_sharing(&huge_rows));
         }
         // No order is lost if other tasks run meanwhile: each sink has its own, and a channel stays locked.
-        let is_large = matches!(message.body, Body::Sink(..)) || !huge_rows.is_empty();
+        let is_large = matches!(message.body, Body::Sink { .. }) || !huge_rows.is_empty();
         let encoded = in_place(if is_large { codec::size(&message) } else { 0 }, || message.encode());
         self.hand_on(hop, from, Forward { to, stream, message: encoded });
     }
@@ -82,7 +82,7 @@ impl Executor {
 /// gateways would save few links and add two hops; or they must get through when a gateway has failed.
 fn is_between_any_two(body: &Body) -> bool {
     match body {
-        Body::Sink(.., step) => !matches!(step, SinkStep::Offers(_) | SinkStep::Splitters(..)),
+        Body::Sink { step, .. } => !matches!(step, SinkStep::Offers(_) | SinkStep::Splitters { .. }),
         _ => matches!(body, Body::Frames(..) | Body::Credit(..) | Body::Fetch(_)),
     }
 }
@@ -97,7 +97,7 @@ fn huge_rows(body: &Body) -> Vec<Bytes> {
             .filter_map(|frame| if let Frame::Data(data) = frame { huge(&data.rows) } else { None })
             .collect(),
         // A state goes to many workers at once.
-        Body::Open(open) | Body::OpenRow(open, _) => codec::worth_sharing(&open.state),
+        Body::Open(open) | Body::OpenRow { open, .. } => codec::worth_sharing(&open.state),
         Body::Forward(forward) => Vec::from_iter(huge(&forward.message)),
         _ => Vec::new(),
     }

@@ -191,7 +191,7 @@ impl From<NotJoined> for RetryableFailure {
     fn from(error: NotJoined) -> Self {
         match error {
             NotJoined::NoPlan(baton_submission::NoPlan::OtherRelease | baton_submission::NoPlan::Invalid(_)) => {
-                Self::Halted(error.to_string())
+                Self::OtherRelease(error.to_string())
             }
             _ => Self::Local(error.to_string()),
         }
@@ -328,8 +328,8 @@ impl Executor {
     pub(crate) fn receive(self: &Arc<Self>, from: Rank, body: Body) {
         let outcome = match (body, &self.loop_end) {
             (Body::Open(open), _) => version::open(self, open),
-            (Body::OpenRow(open, row), _) => self.open_row(&open, row),
-            (Body::ReadAhead(version, work), _) => {
+            (Body::OpenRow { open, own: row }, _) => self.open_row(&open, row),
+            (Body::ReadAhead { version, work }, _) => {
                 self.read_ahead(version, work);
                 Ok(())
             }
@@ -340,12 +340,12 @@ impl Executor {
             (Body::Fetch(message), _) => self.fetches.receive(from, message),
             (Body::Closing(edge, closing), _) => self.relay(edge, closing),
             (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
-            (Body::Checkpoint(version, checkpoints), Some(loop_end)) => {
+            (Body::Checkpoint { version, checkpoints }, Some(loop_end)) => {
                 loop_end.ledger().update(|ledger| ledger.checkpoint(version, checkpoints));
                 Ok(())
             }
-            (Body::Checkpoint(version, checkpoint), None) => self.merge_checkpoint(version, checkpoint),
-            (Body::Sink(version, sink, step), _) => sink::receive(self, from, version, sink, step),
+            (Body::Checkpoint { version, checkpoints: checkpoint }, None) => self.merge_checkpoint(version, checkpoint),
+            (Body::Sink { version, sink, step }, _) => sink::receive(self, from, version, sink, step),
             (Body::Obstacle(obstacle), Some(loop_end)) => {
                 loop_end.obstacle(from, obstacle);
                 Ok(())
@@ -354,13 +354,13 @@ impl Executor {
                 loop_end.hindrance(from, hindrance);
                 Ok(())
             }
-            (Body::Fault(version, fault), Some(loop_end)) => {
+            (Body::Fault { version, fault }, Some(loop_end)) => {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
             (Body::Forward(forward), _) => self.forward(from, forward),
             (Body::Stop, _) => return self.stop_row(),
-            (Body::Fault(..) | Body::Obstacle(_) | Body::Hindrance(_), None) => {
+            (Body::Fault { .. } | Body::Obstacle(_) | Body::Hindrance(_), None) => {
                 Err(Fault::garbled("a message for the coordinator went astray"))
             }
         };
@@ -388,7 +388,7 @@ impl Executor {
             }
             _ => {}
         }
-        self.send(self.start.coordinator, Body::Fault(version, fault));
+        self.send(self.start.coordinator, Body::Fault { version, fault });
     }
 
     /// Starts a task that ends with the epoch.

@@ -47,7 +47,7 @@ pub(super) async fn while_epoch_lasts<T>(
         let _noted = Noted(executors, start.fence);
         return Some(planning.await);
     }
-    let (coordinator, question) = (&start.worker_group[start.coordinator], Request::IsRunning(start.fence));
+    let (coordinator, question) = (&start.worker_group[start.coordinator], Request::IsRunning { fence: start.fence });
     let end = async {
         // A single no may have come just as the coordinator went from planning to running.
         let mut denials = 0;
@@ -119,7 +119,7 @@ impl Executor {
     /// Heartbeats may only be held up on their way through a hub.
     async fn is_still_running(&self) -> bool {
         let coordinator = &self.start.worker_group[self.start.coordinator];
-        matches!(self.fleet.call(coordinator, &Request::IsRunning(self.start.fence)).await, Ok(Reply::Yes))
+        matches!(self.fleet.call(coordinator, &Request::IsRunning { fence: self.start.fence }).await, Ok(Reply::Yes))
     }
 
     /// How many workers are to replace a lost coordinator rather than this one.

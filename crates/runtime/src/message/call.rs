@@ -26,6 +26,7 @@ use crate::{
 
 /// A call to a worker about its part in runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Request {
     /// Compile this workflow, which has not been accepted yet, and so must not be planned. Gets [`Reply::Yes`].
     CompileAhead(Box<Forecast>),
@@ -35,12 +36,12 @@ pub enum Request {
     Start(Box<Start>),
     /// The coordinator is alive, and this is now the run's [backlog](Start::backlog). Gets [`Reply::Alive`] from a worker
     /// that is still in the epoch, and else [`Reply::No`].
-    Heartbeat(Fence, Duration),
+    Heartbeat { fence: Fence, backlog: Duration },
     /// To the coordinator, or from a hub to its row, when heartbeats are overdue. Gets [`Reply::Yes`] from a worker that
     /// is still in the epoch.
-    IsRunning(Fence),
+    IsRunning { fence: Fence },
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
-    Effort(Fence),
+    Effort { fence: Fence },
     /// To the coordinator: one more split to read before the loop. Gets [`Reply::Split`].
     NextSplit {
         /// The epoch's.
@@ -53,7 +54,7 @@ pub enum Request {
         rank: Rank,
     },
     /// Copy these rows from their owner, and keep them. Gets [`Reply::Yes`] once that is done.
-    Adopt(Fence, Rank, Movable),
+    Adopt { fence: Fence, owner: Rank, part: Movable },
     /// Gets [`Reply::Rows`]: the next batches of one part of a prepared table.
     Rows {
         /// The epoch's.
@@ -68,15 +69,15 @@ pub enum Request {
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
-    Statistics(Fence, u32),
+    Statistics { fence: Fence, stretch: u32 },
     /// Whether the worker's disk has room for spilled rows.
     CanSpill,
     /// How much of the worker's memory the runs beside this one take. Gets [`Reply::Bytes`].
-    HeldByOthers(RunTag),
+    HeldByOthers { tag: RunTag },
     /// To the coordinator: find this file of the checkpoint for a worker that reaches no copy. Gets [`Reply::File`].
-    File(Fence, FileName),
+    File { fence: Fence, name: FileName },
     /// Gets [`Reply::Yes`] unless the worker has made a plan with another digest for this epoch.
-    AgreesOnPlan(Fence, Digest),
+    AgreesOnPlan { fence: Fence, plan: Digest },
 }
 
 /// Prepared rows that one worker can copy from another.
@@ -131,7 +132,7 @@ impl Rpc for Request {
     }
 
     fn traffic(&self) -> Traffic {
-        if matches!(self, Self::Rows { .. } | Self::File(..)) { Traffic::Bulk } else { Traffic::Control }
+        if matches!(self, Self::Rows { .. } | Self::File { .. }) { Traffic::Bulk } else { Traffic::Control }
     }
 }
 

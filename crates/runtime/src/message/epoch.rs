@@ -11,6 +11,7 @@ use baton_protocol::{
     codec::{self, Malformed},
     frame::Frame,
     message,
+    reasons::Reason,
     relay::{Closing, Merged},
 };
 use bytes::Bytes;
@@ -60,9 +61,9 @@ impl Message {
     /// the rows of its own channel, and not behind those of other channels or runs.
     pub fn stream(&self, to: Rank) -> u64 {
         let kind = match self.body {
-            Body::Credit(..) | Body::Sink(.., SinkStep::Credit(_)) => 1,
+            Body::Credit(..) | Body::Sink { step: SinkStep::Credit(_), .. } => 1,
             Body::Fetch(_) => 2,
-            Body::Sink(.., SinkStep::Shipment(_) | SinkStep::Offers(_)) => 3,
+            Body::Sink { step: SinkStep::Shipment(_) | SinkStep::Offers(_), .. } => 3,
             Body::Frames(edge, _) | Body::Closing(edge, _) | Body::Merged(edge, _) => 4 + edge as u64,
             _ => 0,
         };
@@ -84,6 +85,7 @@ pub struct Forward {
 
 /// What a [`Message`] says. The first variants carry rows, and go by position: see [`Body::is_control`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
 pub enum Body {
     /// The next frames of one channel.
     Frames(EdgeId, Vec<Frame<Bytes>>),
@@ -100,17 +102,17 @@ pub enum Body {
     /// The back edge: from Loop End to every worker.
     Open(Open),
     /// The same, to a hub: once for its whole row, with each worker's own work.
-    OpenRow(Open, Vec<(Rank, Work)>),
+    OpenRow { open: Open, own: Vec<(Rank, Work)> },
     /// From Loop End: what the `Open` of that version will probably have this worker read.
-    ReadAhead(Version, Work),
+    ReadAhead { version: Version, work: Work },
     /// To Loop End, or to the hub on the way: `Checkpoint` has passed through all the stages of some workers.
-    Checkpoint(Version, Checkpoints),
+    Checkpoint { version: Version, checkpoints: Checkpoints },
     /// To Loop End, in place of that.
-    Fault(Version, Fault),
+    Fault { version: Version, fault: Fault },
     /// A step in sorting one version of the sink at this position of the workflow.
-    Sink(Version, usize, SinkStep),
+    Sink { version: Version, sink: usize, step: SinkStep },
     /// To Loop End: why the sender cannot make its files durable, or that it can again.
-    Obstacle(Option<String>),
+    Obstacle(Option<Reason>),
     /// To Loop End: what the sender has long been waiting for, or that it no longer is.
     Hindrance(Option<Hindrance>),
     /// From the coordinator: the epoch is over.
@@ -135,8 +137,8 @@ impl Body {
 /// What a worker has long been waiting for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hindrance {
-    /// In words for the run's status.
-    pub reason: String,
+    /// For the run's status.
+    pub reason: Reason,
     /// Whether the run counts as paused by it. One that waits for an input does not.
     pub is_pause: bool,
 }

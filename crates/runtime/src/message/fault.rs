@@ -67,6 +67,8 @@ pub enum RetryableFailure {
     CannotSpill(String),
     /// Work on the run's rows has crashed or has taken too long, as it probably would again.
     Halted(String),
+    /// This release cannot compute it, as these words say.
+    OtherRelease(String),
     /// Other workers should run it, or another plan.
     Regroup,
     /// The reporter cannot read an input just now. Another worker may.

@@ -10,7 +10,7 @@ pub enum SinkStep {
     /// From every worker to the coordinator, or to the hub on the way.
     Offers(Offers),
     /// From the coordinator to these senders. The receiver is one of them, or their hub.
-    Splitters(Vec<Rank>, Splitters),
+    Splitters { senders: Vec<Rank>, splitters: Splitters },
     /// From a sender to an owner.
     Shipment(Shipment<Bytes>),
     /// From the owner back: it has put a shipment of so many bytes to rest.

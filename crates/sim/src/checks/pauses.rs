@@ -2,7 +2,10 @@
 //!
 //! That it saves nothing meanwhile follows from promise 3, and that it goes on by itself from every run ending.
 
-use baton_protocol::view::{Phase, Refusal, RunStatus};
+use baton_protocol::{
+    reasons::Code,
+    view::{Phase, Refusal, RunStatus},
+};
 
 use super::{Verdict, require};
 
@@ -29,14 +32,16 @@ pub fn check_stalled(answer: Option<&Result<RunStatus, Refusal>>, has_quorum: bo
 /// A user's pause stays the reason. So may the wait for a batch, of a run that has no workers to lose.
 fn is_true(status: &RunStatus, has_quorum: bool) -> bool {
     let outage: &[_] = match has_quorum {
-        true => &["too few workers", "a checkpoint needs 2 machines"],
-        false => &["no catalog quorum"],
+        true => &[Code::TooFewWorkers, Code::TooFewDisks],
+        false => &[Code::NoQuorum],
     };
-    let idle = status.coordinator.is_none().then_some(&"waiting for _SUCCESS");
-    let mut causes = outage.iter().chain(idle).chain(&["paused by a user"]);
-    status.reason.as_ref().is_some_and(|reason| causes.any(|cause| reason.starts_with(cause)))
+    let idle = status.coordinator.is_none().then_some(&Code::AwaitingBatch);
+    outage.iter().chain(idle).chain(&[Code::PausedByUser]).any(|&code| status.reason_code == Some(code))
 }
 
+/// It must be one that the manual lists.
 fn has_reason(status: &RunStatus) -> bool {
     status.reason.as_ref().is_some_and(|reason| !reason.is_empty())
+        && status.reason_code.is_some_and(|code| code != baton_protocol::reasons::Code::Other)
+        && status.reason_code.is_some_and(|code| !matches!(code, Code::Other | Code::Failed))
 }

@@ -126,7 +126,7 @@ impl Process {
             Ok(_) => sleep(self.world.chance.pick(&[Duration::from_millis(1), TIMEOUT / 10, TIMEOUT])).await,
             Err(_) => {}
         }
-        Err(Unavailable::no_quorum("no answer".into()))
+        Err(Unavailable::NoQuorum("no answer".into()))
     }
 
     /// Waits until the range differs from what a watch has `seen`, in the incarnation that it has seen. Changes that come
@@ -144,13 +144,13 @@ impl Process {
         while seen.as_ref() == Some(&look(&self.world)) {
             let is_silent = timeout(TIMEOUT, changed.notified()).await.is_err();
             if is_silent && !self.world.is_catalog_in_reach(self.machine) {
-                return Err(Unavailable::no_quorum("no answer".into()));
+                return Err(Unavailable::NoQuorum("no answer".into()));
             }
         }
         let (restarts, now) = self.call(look).await?;
         let (began_in, before) = seen.replace((restarts, now.clone())).unwrap_or((restarts, Vec::new()));
         if restarts != began_in {
-            return Err(Unavailable("the catalog has restarted".into()));
+            return Err(Unavailable::Other("the catalog has restarted".into()));
         }
         let removed = before.iter().filter(|old| now.iter().all(|new| new.key != old.key));
         let put = now.iter().filter(|new| !before.contains(new)).cloned().map(Change::Put);

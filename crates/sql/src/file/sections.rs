@@ -279,17 +279,17 @@ impl Sections {
         for (key, value) in self.entries(mapping, what) {
             let mut position = keys.iter().position(|known| **known == *key.value);
             if position.is_none() {
-                let hint = match value.shape {
-                    Shape::Null if !key.value.chars().all(|it| it.is_alphabetic() || it == '_') => {
+                let is_torn =
+                    matches!(value.shape, Shape::Null) && !key.value.chars().all(|it| it.is_alphabetic() || it == '_');
+                let hint = match is_torn {
+                    true => {
                         "between braces, YAML ends a value at its first comma; put the whole value in quotes".into()
                     }
-                    _ => suggest(&key.value, "keys", keys),
+                    false => suggest(&key.value, "keys", keys),
                 };
                 // Reading on as if the hint had been taken spares a row of complaints about what then seems missing.
-                position = keys
-                    .iter()
-                    .position(|known| hint.contains(&format!("`{known}`")))
-                    .filter(|at| values[*at].is_none());
+                let meant = crate::sql_error::closest(&key.value, &keys).filter(|_| !is_torn);
+                position = keys.iter().position(|known| Some(*known) == meant).filter(|at| values[*at].is_none());
                 self.diagnostics.push(key.diagnostic(format!("unknown key `{}` in {what}", key.value), hint));
             }
             if let Some(position) = position.filter(|_| !matches!(value.shape, Shape::Null)) {

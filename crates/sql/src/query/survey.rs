@@ -232,8 +232,8 @@ impl Surveyor<'_> {
         } else if !["unnest", "make_map"].into_iter().chain(own()).any(|known| known == name)
             && function.args != ast::FunctionArguments::None
         {
-            let hint = suggest(&name, "functions", REGISTRY.names().chain(own()));
-            let hint = Some(hint).filter(|hint| hint.starts_with("did you"));
+            let meant = crate::sql_error::closest(&name, &Vec::from_iter(REGISTRY.names().chain(own())));
+            let hint = meant.map(|meant| format!("did you mean `{meant}`?"));
             let hint = crate::dialects::instead_of(&name).or(hint);
             let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/sql.md".into());
             return Err(SqlError::new(format!("there is no function `{name}`"), hint));

@@ -113,7 +113,7 @@ impl Sort {
         }
         by_first_hop
             .into_iter()
-            .for_each(|(to, senders)| self.send(to, SinkStep::Splitters(senders, splitters.clone())));
+            .for_each(|(to, senders)| self.send(to, SinkStep::Splitters { senders, splitters: splitters.clone() }));
     }
 
     async fn await_owners(&self, owners: usize) -> Sorted {

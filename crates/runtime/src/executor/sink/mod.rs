@@ -140,7 +140,7 @@ pub(super) fn receive(
     let sort = Sort { executor: executor.clone(), version, sink };
     match step {
         SinkStep::Offers(offers) => sort.accept_offers(offers),
-        SinkStep::Splitters(senders, splitters) => sort.accept_splitters(senders, splitters),
+        SinkStep::Splitters { senders, splitters } => sort.accept_splitters(senders, splitters),
         SinkStep::Shipment(Shipment { pieces, is_last, senders, is_inline, credit }) => {
             let pieces = pieces.into_iter().map(|(range, rows)| (range, Rows::Encoded(rows))).collect();
             sort.accept_shipment(from, Shipment { pieces, is_last, senders, is_inline, credit });
@@ -185,7 +185,7 @@ impl Sort {
     }
 
     fn send(&self, to: Rank, step: SinkStep) {
-        self.executor.send(to, Body::Sink(self.version, self.sink, step));
+        self.executor.send(to, Body::Sink { version: self.version, sink: self.sink, step });
     }
 
     /// Counts rows that go to another worker.

@@ -36,7 +36,7 @@ impl Sort {
             if sender == self.executor.topology.rank {
                 self.sinks().splitters.update(|all| all.insert(self.key(), splitters.clone()));
             } else if sender < self.sinks().sizes.workers {
-                self.send(sender, SinkStep::Splitters(vec![sender], splitters.clone()));
+                self.send(sender, SinkStep::Splitters { senders: vec![sender], splitters: splitters.clone() });
             }
         }
     }
