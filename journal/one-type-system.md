@@ -40,9 +40,18 @@ For that last kind three rules were weighed:
 | **If it is read to be ordered, it must be declared.** | refused | right |
 
 `submission/text_uses.rs` finds those uses by working back from the written keys and comparisons to the inputs, as the search for read columns does.
-It runs once, in the dry run, and only if an input has such a column. It changes no plan, and nothing else knows of it. Keys that only break ties do not count.
+It runs only if an input has such a column, and changes no plan. Keys that only break ties do not count.
 
-That has a price. A rule that a query builds or an amendment brings compares the column as text, and so does a run that reads the output. Both were refused before.
+At first it ran only in the dry run. So a rule that a query built or an amendment brought, and a run that read the output, ordered the column as text, in silence.
+
+| rule for those | wrong order | what else it costs |
+| --- | --- | --- |
+| If it is read, it must be declared. This deletes the search. | none | Every `pd.cut` column and every enum is refused, also by `SELECT *` in `baton sql`, which has no place to declare one. |
+| A later rule may not name it, and no output may have it. | none | `risk = 'high'` is refused in a mined rule, and `SELECT *` in a sink. |
+| **The same search answers for them too.** | none | one field of a rule's scope |
+
+A rule's scope is its input, and so is a run's table to the next run. For each of their columns the search asks once which use would be refused. One function,
+`Expr::text_uses`, judges queries and rules. No operator, plan or stored row knows of it. A file or a database that a sink has written has plain text, as its type shows.
 
 ## Wrong guesses
 

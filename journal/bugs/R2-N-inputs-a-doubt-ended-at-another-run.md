@@ -1,6 +1,6 @@
 # A doubt ended at another run's table
 
-**State:** ended by a new rule: a run's output has only the types that it shows. The fix and the tests below are gone; see [one type system](../one-type-system.md).
+**State:** ended by a new rule: a run's output has only the types that it shows, and an enum in it is refused as at its source. The fix and the tests below are gone; see [one type system](../one-type-system.md).
 
 **Found by.** The second independent check of inputs and clients.
 

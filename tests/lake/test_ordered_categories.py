@@ -4,7 +4,7 @@ import pandas as pd
 import polars as pl
 import pytest
 
-from harness.queries import refusal, rows, write
+from harness.queries import refusal, rows, rows_of, write
 
 LEVELS = ["low", "medium", "high"]
 FILE = {"path": "t.parquet"}
@@ -81,3 +81,46 @@ def test_a_category_is_taken_where_its_order_changes_nothing(sql, wanted, reader
 )
 def test_the_input_is_refused_wherever_its_order_is_asked_for(sql, sections, tmp_path):
     assert "input `t`: `risk` is read as text" in refusal(*flow(tmp_path, sql, **sections))
+
+
+def rule(predicate):
+    return {"s": {"start": f"SELECT 1 AS rule_id, {predicate} AS predicate, 1 AS weight"}}
+
+
+def test_a_rule_that_a_query_builds_may_compare_it_but_not_order_it(readers, tmp_path):
+    def with_rule(operator):
+        built = f"(SELECT 'r {operator} ''' || risk || '''' FROM t WHERE id = 2)"
+        sql = "SELECT id FROM (SELECT id, coalesce(risk, 'low') AS r FROM t) WHERE rule_score(s) > 0"
+        return flow(tmp_path, sql, state=rule(built))
+
+    assert rows(readers, *with_rule("=")) == [(2,)]
+    assert rows(readers, *with_rule("|| '''' <")) == [(1,), (3,)]
+    ended = readers.command("status", readers.submit(*with_rule(">=")), "--follow", check=False)
+    assert ended.returncode and "`r` cannot be ordered" in ended.output
+
+
+def test_nor_may_an_amendment_order_it(readers, tmp_path):
+    sql = "SELECT id FROM t WHERE rule_score(s) > 0"
+    run = readers.submit(*flow(tmp_path, sql, state=rule("'id > 1'"), loop={"iterations": "endless"}))
+    (tmp_path / "s.csv").write_text("rule_id,predicate,weight\n1,risk > 'low',1\n")
+    refused = readers.command("amend", run, "--state", f"s={tmp_path / 's.csv'}", check=False)
+    readers.command("cancel", run)
+    assert refused.returncode and "`risk` cannot be ordered" in refused.output
+
+
+@pytest.mark.parametrize("table", ["sinks/out", "state/kept"])
+def test_nor_may_the_runs_that_read_it_from_this_one(table, readers, tmp_path):
+    def submitted(sql, source):
+        return write(tmp_path, {}, sql, inputs={"t": source}, state={"kept": {"start": sql}})
+
+    def passed_on(sql, source):
+        rows_of(readers, run := readers.submit(*submitted(sql, source)))
+        return {"run": run, "table": table}
+
+    flow(tmp_path, "")
+    first = passed_on("SELECT id, risk AS r, risk || '' AS word FROM t", FILE)
+    second = passed_on("SELECT * FROM t WHERE r <> 'low'", first)
+    for source in first, second:
+        file, data = submitted("SELECT max(r) AS v FROM t", source)
+        assert "`r` is read as text" in readers.command("submit", file, "--data", data, check=False).output
+    assert rows(readers, *submitted("SELECT max(word) AS v, min(r || '') AS w FROM t", second)) == [("medium", "high")]

@@ -115,6 +115,8 @@ pub struct ScopeColumn {
     pub stands_for: Option<Expr>,
     /// Whether it comes from an input's column that cannot be read. No predicate may name it.
     pub is_refused: bool,
+    /// The first use of its texts that no predicate may make, as its [source](baton_types::UnlikeText) would answer otherwise.
+    pub first_refused: Option<baton_types::TextUse>,
 }
 
 /// Reads a rule's predicate. Predicates are data, so this happens while the run goes on.
@@ -137,18 +139,13 @@ pub trait PredicateParser: Debug + Send + Sync {
 impl ScopeColumn {
     /// A column of a query's `FROM`.
     pub fn new(table: Option<String>, name: String, data_type: DataType) -> Self {
-        Self { table, name, data_type, stands_for: None, is_refused: false }
+        Self { table, name, data_type, stands_for: None, is_refused: false, first_refused: None }
     }
 
     /// The value of a fixed part of some predicates.
     pub fn standing_for(part: Expr) -> Self {
-        Self {
-            table: None,
-            name: String::new(),
-            data_type: part.data_type.clone(),
-            stands_for: Some(part),
-            is_refused: false,
-        }
+        let unnamed = Self::new(None, String::new(), part.data_type.clone());
+        Self { stands_for: Some(part), ..unnamed }
     }
 }
 

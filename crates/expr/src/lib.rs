@@ -9,6 +9,7 @@ mod expr;
 mod fallible;
 mod range_bucket;
 mod size;
+mod text_uses;
 mod tools;
 
 pub use constant::Constant;

@@ -9,11 +9,13 @@ use arrow::{
 use async_trait::async_trait;
 use baton_connectors::{Capture, InputError, InputSpec, Snapshot, TableVersion};
 use baton_protocol::{
+    Version,
     access::{Clearance, Sources},
     delivery::{is_written_by_runs, variable},
+    record::RunRecord,
     view::{Phase, Read, Refusal, RunStatus},
 };
-use baton_submission::{Captor, InputPath};
+use baton_submission::{Captor, InputPath, unlike_text_in};
 use baton_types::{ConnectedTable, Service, UnlikeText};
 
 use crate::{Worker, decode_sink_rows, decode_table, deliveries, schema_of, unavailable};
@@ -76,6 +78,26 @@ impl Worker {
         Err(if is_known { Refusal::Unavailable(lack) } else { Refusal::Invalid(lack) })
     }
 
+    /// A run passes on what its own inputs have.
+    async fn unlike_text_in(
+        &self,
+        record: &RunRecord,
+        version: Version,
+        table: &str,
+    ) -> Result<Vec<UnlikeText>, Refusal> {
+        let submission = self
+            .parts
+            .coordinator
+            .submission_at(record, version)
+            .await
+            .map_err(|reason| Refusal::Unavailable(reason.to_string()))?;
+        let definition = &submission.definition;
+        if !definition.is_of_this_edition() || definition.inputs.iter().all(|input| input.unlike_text.is_empty()) {
+            return Ok(Vec::new());
+        }
+        Ok(unlike_text_in(&*self.graph_of(&submission).await?, &definition.inputs, table))
+    }
+
     async fn add_rows(&self, mut capture: Capture, rows: Decode) -> Result<Capture, Refusal> {
         self.compute(move || capture.push(&rows().map_err(Refusal::Invalid)?).map(|()| capture).map_err(invalid))
             .await?
@@ -99,8 +121,7 @@ impl Captor for Capturing<'_> {
         let ((capture, unlike_text), version) = match &spec.service {
             Some(Service::Postgres(table)) => (self.of_database(spec, table).await?, None),
             Some(Service::Run { id, table }) => {
-                let (capture, version) = self.of_run(input, id, table, sources).await?;
-                ((capture, Vec::new()), Some(version))
+                self.of_run(input, id, table, sources).await.map(|(rows, version)| (rows, Some(version)))?
             }
             Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
         };
@@ -149,7 +170,7 @@ impl Capturing<'_> {
         id: &str,
         table: &str,
         sources: &mut Sources,
-    ) -> Result<(Capture, TableVersion), Refusal> {
+    ) -> Result<((Capture, Vec<UnlikeText>), TableVersion), Refusal> {
         let (worker, is_sink) = (self.worker, table.starts_with("sinks/"));
         let page = worker.read(id, Read { from: spec.version, sinks: is_sink, wait_ms: 0 }).await?;
         let entry = worker.parts.registry.get(id).await.map_err(unavailable)?;
@@ -185,7 +206,8 @@ impl Capturing<'_> {
             let decode = move || decode_table(&rows).map_err(|error| error.to_string());
             capture = worker.add_rows(capture, Box::new(decode)).await?;
         }
-        Ok((capture, TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }))
+        let unlike_text = worker.unlike_text_in(record, saved.version, table).await?;
+        Ok(((capture, unlike_text), TableVersion { format: "run".into(), id: uid.clone(), version: saved.version }))
     }
 }
 

@@ -141,6 +141,13 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let (condition, slashes) = Binder::default().expression(syntax, &schema)?;
     let condition = lower::expression(&condition, schema, columns)?;
     condition.check_size()?;
+    for (column, used) in condition.text_uses(None) {
+        let ScopeColumn { name, first_refused, .. } = &scope[column];
+        if let Some(first) = first_refused.filter(|first| used >= *first) {
+            let cause = format!("`{name}` cannot be {}, as its source would not do that by its text", used.done());
+            return Err(SqlError::new(cause, first.advice(name)));
+        }
+    }
     match &condition.data_type {
         DataType::Boolean | DataType::Null => Ok((cast(condition, &DataType::Boolean), slashes)),
         other => {

@@ -55,6 +55,7 @@ pub use crate::{
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
     sources::{Captor, Groups},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
+    text_uses::unlike_text_in,
     tuning::Tuning,
     used_columns::lost_column,
 };

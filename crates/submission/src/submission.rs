@@ -269,6 +269,7 @@ impl Definition {
         let mut graph =
             workflow.compile_reporting(&Vec::from_iter(facts.iter().map(Some)), &|_| Supervisor::checkpoint())?;
         crate::objections::leave_out(&mut graph, &self.inputs);
+        crate::text_uses::restrict_rules(&mut graph, &self.inputs);
         for (input, pinned) in graph.inputs.iter_mut().zip(&self.inputs) {
             (input.lineage, input.pruned, input.pruned_by) = (pinned.lineage(), pinned.pruned, pinned.pruned_by());
         }

@@ -1,61 +1,85 @@
 //! Refuses an input whose column is [`UnlikeText`], if the workflow reads it for a use that its texts cannot serve.
 //!
-//! It works back from the operators to the inputs, as the search for the columns that are read does. So it is decided
-//! once, at submission, and no plan, rule or output knows of it. See journal/one-type-system.md.
+//! It works back from the operators to the inputs, as the search for the columns that are read does. A rule that comes
+//! later, and a run that reads this one's rows, are held to the same. See journal/one-type-system.md.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::datatypes::DataType;
 use baton_connectors::Snapshot;
-use baton_plan::{AggregateCall, Expr, ExprKind, Graph, NodeId, Relation, WindowFunction};
+use baton_plan::{AggregateCall, Expr, ExprKind, Graph, NodeId, Relation, RuleCall, WindowFunction};
 use baton_protocol::view::Diagnostic;
 use baton_sql::InputPath;
 use baton_types::{
-    TextUse::{self, Equality, Order, Search},
+    Service,
+    TextUse::{self, Equality, Order},
     UnlikeText,
 };
-use datafusion_expr::Operator;
 
 /// A column under `columns` has the type that is declared, and is never refused.
 pub(crate) fn check(graph: &Graph, paths: &[InputPath], inputs: &[Snapshot]) -> Result<(), Vec<Diagnostic>> {
-    let undeclared =
-        |at: usize| inputs[at].unlike_text.iter().filter(move |it| paths[at].spec.declared(&it.column).is_none());
-    let names = Vec::from_iter((0..inputs.len()).flat_map(undeclared).map(|it| it.column.to_lowercase()));
+    let names = Vec::from_iter(inputs.iter().flat_map(|it| &it.unlike_text).map(|it| it.column.to_lowercase()));
     if names.is_empty() {
         return Ok(());
     }
     let texts = constant_texts(graph).filter(|text| names.iter().any(|name| text.to_lowercase().contains(name)));
-    let mut uses = Uses { graph, rules: texts.collect(), origin: "".into(), seen: BTreeSet::new(), open: Vec::new() };
-    uses.of_workflow();
-    while let Some((node, column, used, origin)) = uses.open.pop() {
-        if let Relation::Input(at) = graph.nodes[node].relation
-            && let Some(unlike) = undeclared(at).find(|it| it.column == *graph.inputs[at].schema.field(column).name())
-            && used >= unlike.first_refused
-        {
-            return Err(vec![refusal(&paths[at], unlike, used, &origin)]);
-        }
-        uses.origin = origin;
-        uses.of_makers(node, column, used);
+    let mut uses = Uses::new(graph);
+    uses.of_workflow(&Vec::from_iter(texts));
+    let Some((at, unlike, used)) = uses.first_refused(inputs) else { return Ok(()) };
+    Err(vec![refusal(&paths[at], unlike, used, &uses.origin)])
+}
+
+/// Tells each rule call what its predicates may not do with each column.
+pub(crate) fn restrict_rules(graph: &mut Graph, inputs: &[Snapshot]) {
+    if inputs.iter().all(|input| input.unlike_text.is_empty()) {
+        return;
     }
-    Ok(())
+    let written = graph.clone();
+    for node in &mut graph.nodes {
+        let below = node.relation.inputs();
+        let mut restrict = |part: &mut Expr| {
+            let ExprKind::Rules(call) = &mut part.kind else { return };
+            for (column, value) in Arc::make_mut(&mut call.scope).iter_mut().zip(&call.arguments) {
+                let unlike = source_of(&written, inputs, |uses, used| uses.of_all(&below, value, Some(used)));
+                column.first_refused = unlike.map(|it| it.first_refused);
+            }
+        };
+        node.relation.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut restrict));
+    }
+}
+
+/// The columns of a `table` such as `sinks/flagged` that pass on such a column of the `inputs`.
+pub fn unlike_text_in(graph: &Graph, inputs: &[Snapshot], table: &str) -> Vec<UnlikeText> {
+    let sinks = graph.sinks.iter().map(|it| (format!("sinks/{}", it.name), &it.schema, [it.from; 2]));
+    let state = graph.state.iter().map(|it| (format!("state/{}", it.name), &it.schema, [it.start, it.next]));
+    let Some((_, schema, nodes)) = sinks.chain(state).find(|(name, ..)| name == table) else { return Vec::new() };
+    let of_column = |at: usize| {
+        let source = source_of(graph, inputs, |uses, used| nodes.iter().for_each(|node| uses.add(*node, at, used)))?;
+        Some(UnlikeText { column: schema.field(at).name().clone(), ..source })
+    };
+    (0..schema.fields().len()).filter_map(of_column).collect()
+}
+
+/// Such a column behind a value, with the first use of that value that would be refused. `make_use` adds one.
+fn source_of(graph: &Graph, inputs: &[Snapshot], make_use: impl Fn(&mut Uses, TextUse)) -> Option<UnlikeText> {
+    TextUse::ALL.into_iter().find_map(|used| {
+        let mut uses = Uses::new(graph);
+        make_use(&mut uses, used);
+        Some(UnlikeText { first_refused: used, ..uses.first_refused(inputs)?.1.clone() })
+    })
 }
 
 fn refusal(input: &InputPath, unlike: &UnlikeText, used: TextUse, origin: &str) -> Diagnostic {
-    let (name, column) = (&input.name, &unlike.column);
+    let (name, column, done) = (&input.name, &unlike.column, used.done());
     let why = match &unlike.database_type {
         Some(own) => format!("which does not compare as its type {own} does in PostgreSQL"),
         None => "but was written as an ordered category, with an order of its own".into(),
     };
-    let done = match used {
-        Search => "searched",
-        Equality => "compared",
-        Order => "ordered",
-    };
     let cause = format!("input `{name}`: `{column}` is read as text, {why}; it cannot be {done}, as in {origin}");
-    let instead = if unlike.first_refused == Order { "rank it with CASE" } else { "convert it, as with `lower`" };
-    let hint = format!(
-        "{instead}; or if its text is meant, write `{column} || ''`, or give the input `columns: {{{column}: VARCHAR}}`"
-    );
+    let mut hint = unlike.first_refused.advice(column);
+    if !matches!(input.spec.service, Some(Service::Run { .. })) {
+        hint += &format!(", or give the input `columns: {{{column}: VARCHAR}}`");
+    }
     Diagnostic { line: input.line, column: input.column, cause, hint, mend: None }
 }
 
@@ -78,8 +102,6 @@ fn constant_texts(graph: &Graph) -> impl Iterator<Item = &str> {
 
 struct Uses<'a> {
     graph: &'a Graph,
-    /// The workflow's texts that may be rules about such a column.
-    rules: Vec<&'a str>,
     /// The query that makes the use at hand.
     origin: Arc<str>,
     seen: BTreeSet<(NodeId, usize, TextUse)>,
@@ -87,13 +109,41 @@ struct Uses<'a> {
     open: Vec<(NodeId, usize, TextUse, Arc<str>)>,
 }
 
-impl Uses<'_> {
-    /// Keys that only break ties do not count.
-    fn of_workflow(&mut self) {
+impl<'a> Uses<'a> {
+    fn new(graph: &'a Graph) -> Self {
+        Self { graph, origin: "".into(), seen: BTreeSet::new(), open: Vec::new() }
+    }
+
+    /// Follows the uses so far back, until one meets such a column. Gives its input too.
+    fn first_refused<'i>(&mut self, inputs: &'i [Snapshot]) -> Option<(usize, &'i UnlikeText, TextUse)> {
+        while let Some((node, column, used, origin)) = self.open.pop() {
+            self.origin = origin;
+            if let Relation::Input(at) = self.graph.nodes[node].relation
+                && let name = self.graph.inputs[at].schema.field(column).name()
+                && let Some(unlike) = inputs[at].unlike_text.iter().find(|it| it.column == *name)
+                && used >= unlike.first_refused
+                && self.graph.inputs[at].spec.declared(name).is_none()
+            {
+                return Some((at, unlike, used));
+            }
+            self.of_makers(node, column, used);
+        }
+        None
+    }
+
+    /// Keys that only break ties do not count. The `texts` may be rules.
+    fn of_workflow(&mut self, texts: &[&str]) {
         let graph = self.graph;
         for node in &graph.nodes {
             self.origin = node.origin.clone();
             let inputs = &node.relation.inputs()[..];
+            for expr in node.relation.exprs() {
+                expr.visit(&mut |part| {
+                    if let ExprKind::Rules(call) = &part.kind {
+                        self.of_rules(inputs, call, texts);
+                    }
+                });
+            }
             match &node.relation {
                 Relation::Join(left, right, join) => {
                     for (left_key, right_key) in &join.keys {
@@ -164,61 +214,25 @@ impl Uses<'_> {
 
     /// `expr` is over the columns of the `inputs`, side by side. `used` is what is done with its value.
     fn of_expr(&mut self, inputs: &[NodeId], expr: &Expr, used: Option<TextUse>) {
-        use Operator::*;
-        let used =
-            used.filter(|_| expr.data_type.is_nested() || matches!(expr.data_type, DataType::Utf8 | DataType::Binary));
-        let of_operands = match &expr.kind {
-            ExprKind::Column(column) => {
-                let (node, column) = match column.checked_sub(self.graph.width(inputs[0])) {
-                    Some(right) => (inputs[1], right),
-                    None => (inputs[0], *column),
-                };
-                return used.into_iter().for_each(|used| self.add(node, column, used));
+        for (column, used) in expr.text_uses(used) {
+            match column.checked_sub(self.graph.width(inputs[0])) {
+                Some(right) => self.add(inputs[1], right, used),
+                None => self.add(inputs[0], column, used),
             }
-            ExprKind::Binary(Lt | LtEq | Gt | GtEq, ..) => Some(Order),
-            ExprKind::Binary(Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom, ..) | ExprKind::InList(..) => {
-                Some(Equality)
-            }
-            ExprKind::Binary(StringConcat, ..) => None,
-            ExprKind::Binary(..) => Some(Search),
-            ExprKind::Function(function, arguments) => match function.name() {
-                "least" | "greatest" | "array_sort" | "array_min" | "array_max" => Some(Order),
-                "nullif" | "array_has" | "array_position" | "array_distinct" => used.max(Some(Equality)),
-                "lower" | "upper" | "concat" | "concat_ws" => None,
-                name if name.starts_with("packed[")
-                    && let [keys @ .., _] = &arguments[..] =>
-                {
-                    self.of_all(inputs, keys, Some(Order));
-                    used
-                }
-                _ if expr.data_type.is_nested() || arguments.iter().any(|it| it.data_type.is_nested()) => used,
-                name if name.starts_with("unpacked") => used,
-                _ => Some(Search),
-            },
-            ExprKind::Rules(call) => {
-                for rule in self.rules.clone() {
-                    let Ok(mut condition) = self.graph.predicates.parse(rule, &call.scope) else { continue };
-                    bind(&mut condition, &call.arguments);
-                    self.of_expr(inputs, &condition, None);
-                }
-                None
-            }
-            _ => used,
-        };
-        self.of_all(inputs, expr.children(), of_operands);
+        }
+    }
+
+    fn of_rules(&mut self, inputs: &[NodeId], call: &RuleCall, texts: &[&str]) {
+        let graph = self.graph;
+        let conditions = texts.iter().filter_map(|text| graph.predicates.parse(text, &call.scope).ok());
+        for (column, used) in conditions.flat_map(|condition| condition.text_uses(None)) {
+            self.of_all(inputs, &call.arguments[column], Some(used));
+        }
     }
 
     fn add(&mut self, node: NodeId, column: usize, used: TextUse) {
         if self.seen.insert((node, column, used)) {
             self.open.push((node, column, used, self.origin.clone()));
         }
-    }
-}
-
-/// Puts a rule set's `arguments` in the place of the columns of its scope.
-fn bind(condition: &mut Expr, arguments: &[Option<Expr>]) {
-    match condition.as_column() {
-        Some(column) => *condition = arguments[column].clone().expect("no plan has left out an argument yet"),
-        None => condition.children_mut().into_iter().for_each(|part| bind(part, arguments)),
     }
 }

@@ -13,6 +13,26 @@ pub enum TextUse {
     Order,
 }
 
+impl TextUse {
+    /// In ascending order.
+    pub const ALL: [Self; 3] = [Self::Search, Self::Equality, Self::Order];
+
+    /// As in "it cannot be ordered".
+    pub fn done(self) -> &'static str {
+        match self {
+            Self::Search => "searched",
+            Self::Equality => "compared",
+            Self::Order => "ordered",
+        }
+    }
+
+    /// What to write about a `column` of which this is the first refused use.
+    pub fn advice(self, column: &str) -> String {
+        let instead = if self == Self::Order { "rank it with CASE" } else { "convert it, as with `lower`" };
+        format!("{instead}; or if its text is meant, write `{column} || ''`")
+    }
+}
+
 /// One such column.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnlikeText {

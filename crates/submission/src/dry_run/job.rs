@@ -163,6 +163,7 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     objections::check(&definition.workflow, &graph, workflow.inputs(), &definition.inputs)?;
     objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
+    crate::text_uses::restrict_rules(&mut graph, &definition.inputs);
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));
@@ -202,6 +203,7 @@ fn state_rows(
     let workflow = definition.parse()?;
     let mut graph = compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some)))?;
     objections::leave_out(&mut graph, &definition.inputs);
+    crate::text_uses::restrict_rules(&mut graph, &definition.inputs);
     graph.predicates = Arc::new(workflow.predicates());
     Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
 }
