@@ -48,6 +48,10 @@ Of 71 ways to save one file, 14 were refused. Dates as a spreadsheet's serial nu
 - An objection is stored with its input, and at first it kept its cell, so a value of an unread column reached the catalog. A stored one now has only its kind, and a fork that reads the column needs `--refresh` to be told more.
 - Lines that end a refusal need not give the right answer. `nulls: ["Total"]` had a row of totals summed, and `nulls: ["f", "r"]` emptied a column of labels. Codes and labels now get `VARCHAR`, and a label in the last row gets `skip_last`.
 - `check --fix` first declared the new rules' types, so a stream's `F` and `M` became a boolean and a failure. It now writes `VARCHAR` where the release before read text.
+- It also wrote plain types, and a declared number takes `007`, `$7` and `(7)`. So a later batch's postcode `01234` became 1234 in silence, where the release before had failed. Judging by all batches that are there would not cover those to come,
+  and refusing `007` for every declared number would break what the manual has always allowed. So `--fix` writes its types with `STRICT`, which reads cells as inference does.
+  A list of strict columns beside `columns` lost, because it says each name twice.
+- The `nulls` that a message offered held for every column, so `NA` pasted for an amount also blanked Namibia. It now offers them for the one column.
 
 ## What it costs
 

@@ -92,7 +92,7 @@ def test_a_later_batch_has_the_sign_that_is_given(cluster, tmp_path):
         ("id paid\n2 1,250\n", 'decimal: ","'),
         ("id paid\n1 0,5\n2 2.500\n", "`2.500` in `paid` on line 3"),
         ("id,paid\n1,5\n\n2,#N/A\n", "`2/0.csv` has `#N/A` in `paid` on line 4"),
-        ("id,paid\n2,#N/A\n", 'csv: {nulls: ["#N/A"]}'),
+        ("id,paid\n2,#N/A\n", 'csv: {nulls: {paid: ["#N/A"]}}'),
     ],
 )
 def test_a_later_batch_that_would_be_misread_fails(later, words, cluster, tmp_path):

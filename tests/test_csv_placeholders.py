@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.queries import mended, rows, write
+from harness.queries import mended, refusal, rows, write
 
 CLAIMS = "id,ssn,report,paid\n1,123456789,2024-01-01,1.50\n2,NULL,NULL,NULL\n"
 CLAIMS += "3,NULL,NULL,NULL\n4,223456789,2024-02-01,20.25\n"
@@ -34,3 +34,28 @@ def test_among_codes_or_words_it_is_a_text_like_any_other(value, cluster, tmp_pa
     files, sql = {"t.csv": f"id,x\n1,{value}\n2,NULL\n3,\n"}, "SELECT count(x) FROM t"
     assert rows(cluster, *write(tmp_path, files, sql)) == [(2,)]
     assert rows(cluster, *write(tmp_path, files, sql, {"csv": {"nulls": ["NULL"]}})) == [(int(value != "NULL"),)]
+
+
+COUNTRIES = {"t.csv": "country,Paid,due\nNA,NA,1\nDE,2,-\n-,3,3\n"}
+
+
+@pytest.mark.parametrize(("csv", "dash"), [({}, "-"), ({"nulls": ["-"]}, None), ({"nulls": {"paid": "?"}}, "-")])
+def test_the_lines_to_paste_blank_no_other_column(csv, dash, cluster, tmp_path):
+    _, got = mended(cluster, *write(tmp_path, COUNTRIES, "SELECT * FROM t", {"csv": csv}))
+    assert set(got) == {("NA", None, 1), ("DE", 2, None), (dash, 3, 3)}
+
+
+def test_a_later_batch_and_a_partition_have_their_columns_nulls(cluster, tmp_path):
+    files = {f"{n}/day=NA/t.csv": "a,b\nNA,NA\n" for n in (1, 2)} | {"1/_SUCCESS": "", "2/_SUCCESS": ""}
+    columns = {"a": "VARCHAR", "b": "INT", "day": "DATE"}
+    options = {"path": "{iteration}/", "columns": columns, "csv": {"nulls": {"b": ["NA"], "day": ["NA"]}}}
+    workflow = write(tmp_path, files, "SELECT a, b, day FROM t", options, loop={"iterations": 2})
+    assert rows(cluster, *workflow) == [("NA", None, None)] * 2
+
+
+@pytest.mark.parametrize(
+    ("nulls", "words"),
+    [({"payed": ["NA"]}, "no column `payed`, which `nulls` names"), ({"due": {"a": 1}}, "`nulls` cannot be")],
+)
+def test_nulls_that_would_do_nothing_are_refused(nulls, words, tmp_path):
+    assert words in refusal(*write(tmp_path, COUNTRIES, "SELECT country FROM t", {"csv": {"nulls": nulls}}))

@@ -112,10 +112,10 @@ def test_another_error_stops_no_mend(fix):
 @pytest.mark.parametrize(
     ("written", "mended"),
     [
-        ("  t: days/{iteration}/  # daily\n", '  t: {path: "days/{iteration}/", columns: {n: BIGINT, s: VARCHAR}}  # daily\n'),
-        ("  t:\n    path: days/{iteration}/ # daily\n", "  t:\n    path: days/{iteration}/ # daily\n    columns: {n: BIGINT, s: VARCHAR}\n"),
+        ("  t: days/{iteration}/  # daily\n", '  t: {path: "days/{iteration}/", columns: {n: BIGINT STRICT, s: VARCHAR}}  # daily\n'),
+        ("  t:\n    path: days/{iteration}/ # daily\n", "  t:\n    path: days/{iteration}/ # daily\n    columns: {n: BIGINT STRICT, s: VARCHAR}\n"),
         ('  t: {path: "days/{iteration}/", columns: {n: INT}}\n', '  t: {path: "days/{iteration}/", columns: {n: INT, s: VARCHAR}}\n'),
-        ("  t: {path: days/1/, refresh: 2}\n", "  t: {path: days/1/, refresh: 2, columns: {n: BIGINT, s: VARCHAR}}\n"),
+        ("  t: {path: days/1/, refresh: 2}\n", "  t: {path: days/1/, refresh: 2, columns: {n: BIGINT STRICT, s: VARCHAR}}\n"),
     ],
 )  # fmt: skip
 def test_a_stream_is_given_the_columns_that_it_reads(tmp_path, written, mended):

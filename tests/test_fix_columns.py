@@ -5,10 +5,10 @@ from datetime import date
 import pytest
 
 from harness.command import baton
-from harness.queries import refusal, rows, write
+from harness.queries import refusal, rows, rows_of, write
 
 REST = "loop: {iterations: 2}\nsteps:\n  q: %s  # the query\nsinks: {out: {from: q}}\n"
-COLUMNS = "columns: {id: BIGINT, paid: DOUBLE}"
+COLUMNS = "columns: {id: BIGINT STRICT, paid: DOUBLE STRICT}"
 BATCHES = ["id,paid,note\n7,1.5,$9\n", "id,paid,note\n9,2,$8\n"]
 
 
@@ -37,7 +37,7 @@ LAYOUTS = {
     ),
     "some columns": (
         "inputs:\n  t:\n    columns:\n      id: int  # small\n    path: ./{iteration}/\n",
-        "inputs:\n  t:\n    columns:\n      id: int  # small\n      paid: DOUBLE\n    path: ./{iteration}/\n",
+        "inputs:\n  t:\n    columns:\n      id: int  # small\n      paid: DOUBLE STRICT\n    path: ./{iteration}/\n",
     ),
     "no columns": (
         "inputs:\n  t:\n    columns: {}\n    path: ./{iteration}/\n",
@@ -69,6 +69,49 @@ def test_and_all_else_keeps_its_type(cluster, tmp_path):
     workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT * FROM t", batches)
     assert fix(workflow, data).returncode == 0
     assert rows(cluster, workflow, data) == [(True, date(2024, 1, 25), 1.5)] * 2
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [
+        ("12345", "01234"),
+        ("250.1", "038.9"),
+        ("4420", "+4420"),
+        ("7", "(7)"),
+        ("9" * 20, "0" + "9" * 19),
+        ("true", "no"),
+        ("2024-01-25", "2024-01-26 00:00:00"),
+    ],
+)
+def test_a_later_cell_that_did_not_fit_still_fails(first, later, cluster, tmp_path):
+    batches = [f"id,x\n1,{it}\n" for it in (first, later)]
+    workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT x FROM t", batches)
+    assert fix(workflow, data).returncode == 0
+    status = cluster.wait_for_phase(cluster.submit(workflow, data), "failed")
+    assert status["saved_version"] == 1 and f"`2/a.csv` has `{later}` in `x` on line 2" in status["reason"]
+    assert "Without STRICT" in status["reason"] and ("{x: VARCHAR}" in status["reason"] or later[0] != "0")
+
+
+def test_what_was_declared_by_hand_takes_what_it_took(cluster, tmp_path):
+    inputs = "inputs:\n  t: {path: './{iteration}/', columns: {id: INT}}\n"
+    workflow, data = stream(tmp_path, inputs, "SELECT id, paid FROM t", ["id,paid\n7,1\n", "id,paid\n008,2\n"])
+    assert fix(workflow, data).returncode == 0
+    assert rows(cluster, workflow, data) == [(7, 1), (8, 2)]
+
+
+def test_a_fork_may_drop_strict(cluster, tmp_path):
+    workflow, data = stream(tmp_path, "inputs:\n  t: ./{iteration}/\n", "SELECT id FROM t", ["id\n7\n", "id\n008\n"])
+    assert fix(workflow, data).returncode == 0
+    cluster.wait_for_phase(run := cluster.submit(workflow, data), "failed")
+    workflow.write_text(workflow.read_text().replace(" STRICT", ""))
+    fork = cluster.command("fork", run, "--at", 1, "--file", workflow).stdout.split()[-1]
+    assert rows_of(cluster, fork)[-1] == (8,)
+
+
+def test_a_strict_type_of_a_fixed_file_is_checked_at_once(tmp_path):
+    options = {"columns": {"x": "decimal(9, 2) strict"}}
+    said = refusal(*write(tmp_path, {"t.csv": "x\n1.5\n007\n"}, "SELECT x FROM t", options))
+    assert "`007` in `x` on line 3" in said and "`columns: {x: VARCHAR}`" in said
 
 
 def test_a_refreshed_file_gets_them_too(tmp_path):

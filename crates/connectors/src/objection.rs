@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use arrow::datatypes::{DataType, TimeUnit};
-use baton_types::{CsvOptions, DeclaredColumn};
+use baton_types::{CsvOptions, DeclaredColumn, stands_for};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -49,6 +49,7 @@ pub(crate) struct Remedy {
     pub is_optional: bool,
     pub decimal: Option<u8>,
     pub date_format: Option<String>,
+    /// Of its column alone.
     pub nulls: Vec<String>,
     /// To take the place of a header, which is on this line.
     pub names: Option<(Vec<String>, u64)>,
@@ -76,6 +77,15 @@ impl Objection {
         self.remedy.was_text.then(|| Self { remedy: Remedy::declaring(column, DataType::Utf8), ..self.clone() })
     }
 
+    /// With the remedy that keeps that release's answer in any case. There a later batch's `01234` was no number.
+    pub fn keeping_answer(&self, column: &str) -> Self {
+        self.keeping_text(column).unwrap_or_else(|| {
+            let mut strict = self.clone();
+            strict.remedy.column.iter_mut().for_each(|column| column.is_strict = true);
+            strict
+        })
+    }
+
     /// Leaves no value of a row in it, as it is to be stored. Only a fork that reads the `column` meets it then.
     pub(crate) fn forget_cells(&mut self, column: &str) {
         if std::mem::take(&mut self.quotes_cells) {
@@ -89,10 +99,10 @@ impl Objection {
 
 impl Remedy {
     pub fn declaring(name: &str, data_type: DataType) -> Self {
-        Self { column: Some(DeclaredColumn { name: name.into(), data_type }), ..Self::default() }
+        Self { column: Some(DeclaredColumn::new(name, data_type)), ..Self::default() }
     }
 
-    fn apply(&self, spec: &mut InputSpec) {
+    fn apply(&self, name: &str, spec: &mut InputSpec) {
         let (csv, mut column) = (&mut spec.csv, self.column.clone());
         if differ(&self.decimal, &csv.decimal) || differ(&self.date_format, &csv.date_format) {
             // An input has only one of each, which another column needs.
@@ -100,7 +110,11 @@ impl Remedy {
         } else {
             csv.decimal = csv.decimal.or(self.decimal);
             csv.date_format = csv.date_format.take().or(self.date_format.clone());
-            csv.nulls.extend(Vec::from_iter(self.nulls.iter().filter(|it| !csv.nulls.contains(it)).cloned()));
+            match csv.column_nulls.iter_mut().find(|(own, _)| stands_for(own, name)) {
+                Some((_, texts)) => texts.extend(self.nulls.clone()),
+                None if self.nulls.is_empty() => {}
+                None => csv.column_nulls.push((name.into(), self.nulls.clone())),
+            }
         }
         csv.skip_last = self.skip_last.unwrap_or(csv.skip_last);
         if let Some((names, line)) = &self.names {
@@ -123,16 +137,23 @@ fn differ<T: PartialEq>(one: &Option<T>, other: &Option<T>) -> bool {
 pub fn mended_keys(spec: &InputSpec, objections: &[(&str, &Objection)]) -> Vec<(&'static str, String)> {
     let mut mended = spec.clone();
     for (column, Objection { remedy, .. }) in objections {
-        remedy.apply(&mut mended);
+        remedy.apply(column, &mut mended);
         mended.optional.extend(remedy.is_optional.then(|| column.to_string()));
     }
-    let declaration = |it: &DeclaredColumn| format!("{}: {}", scalar(&it.name), type_name(&it.data_type));
     let keys = [
         (mended.columns != spec.columns).then(|| ("columns", format!("{{{}}}", listed(&mended.columns, declaration)))),
         (mended.optional != spec.optional).then(|| ("optional", names(&mended.optional))),
         (mended.csv != spec.csv).then(|| ("csv", written(&mended.csv))),
     ];
     keys.into_iter().flatten().collect()
+}
+
+fn declaration(DeclaredColumn { name, data_type, is_strict }: &DeclaredColumn) -> String {
+    let mut written = type_name(data_type);
+    if *is_strict && *data_type != DataType::Utf8 {
+        written.insert_str(written.trim_end_matches('"').len(), " STRICT");
+    }
+    format!("{}: {written}", scalar(name))
 }
 
 /// The same as a sentence, with the lines to paste.
@@ -149,21 +170,37 @@ pub fn advice(spec: &InputSpec, objections: &[(&str, &Objection)]) -> String {
         _ => remedy.otherwise.clone(),
     };
     let others = objections.iter().filter_map(otherwise).take(3);
-    let has_nulls = objections.iter().any(|(_, it)| !it.remedy.nulls.is_empty());
-    let reach = has_nulls.then(|| "`nulls` holds for every column, also for those with text".into());
-    Vec::from_iter([first].into_iter().chain(reach).chain(others)).join(". ")
+    let nulls = objections.iter().map(|(_, it)| &it.remedy.nulls).find(|nulls| !nulls.is_empty());
+    let reach = nulls.map(|it| format!("`nulls: {}` would hold for every column, also for those with text", texts(it)));
+    let is_strict = |column: &str| spec.declaration(column).is_some_and(|it| it.is_strict);
+    let strict = objections.iter().find(|(column, it)| it.ground == Ground::Unreadable && is_strict(column));
+    let strict =
+        strict.map(|(column, _)| format!("Without STRICT, `{column}` takes more spellings, such as `007` for 7"));
+    let is_number = |it: &Objection| it.remedy.column.as_ref().is_some_and(|it| it.data_type.is_numeric());
+    let is_guessed = objections.iter().any(|(_, it)| it.ground == Ground::Undeclared && is_number(it));
+    let strict = strict.or(is_guessed.then(|| "A number then also takes `007`, unless STRICT follows its type".into()));
+    Vec::from_iter([first].into_iter().chain(reach).chain(strict).chain(others)).join(". ")
 }
 
 /// An input's `csv`, in YAML.
 pub(crate) fn written(csv: &CsvOptions) -> String {
-    let CsvOptions { delimiter, decimal, encoding, date_format, nulls, skip, skip_last, names: header } = csv;
+    let CsvOptions { delimiter, decimal, encoding, date_format, nulls, column_nulls, skip, skip_last, names: header } =
+        csv;
     let sign = |sign: &u8| json!(char::from(*sign)).to_string();
+    let of_all = (!nulls.is_empty()).then(|| texts(nulls));
+    let nulls = if column_nulls.is_empty() {
+        of_all
+    } else {
+        let own = column_nulls.iter().map(|(column, own)| format!("{}: {}", scalar(column), texts(own)));
+        let entries = Vec::from_iter(of_all.map(|all| format!("\"*\": {all}")).into_iter().chain(own));
+        Some(format!("{{{}}}", entries.join(", ")))
+    };
     let options = [
         ("delimiter", delimiter.as_ref().map(sign)),
         ("decimal", decimal.as_ref().map(sign)),
         ("encoding", encoding.clone()),
         ("date_format", date_format.as_ref().map(|format| json!(format).to_string())),
-        ("nulls", (!nulls.is_empty()).then(|| format!("[{}]", listed(nulls, |it| json!(it).to_string())))),
+        ("nulls", nulls),
         ("skip", (*skip > 0).then(|| skip.to_string())),
         ("skip_last", (*skip_last > 0).then(|| skip_last.to_string())),
         ("names", (!header.is_empty()).then(|| names(header))),
@@ -182,6 +219,10 @@ pub(crate) fn scalar(name: &str) -> String {
 
 fn names(names: &[String]) -> String {
     format!("[{}]", listed(names, |name| scalar(name)))
+}
+
+fn texts(texts: &[String]) -> String {
+    format!("[{}]", listed(texts, |text| json!(text).to_string()))
 }
 
 fn listed<T>(items: &[T], write: impl Fn(&T) -> String) -> String {

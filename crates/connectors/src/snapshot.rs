@@ -113,7 +113,7 @@ impl Snapshot {
         let first = self.files.first().filter(|_| self.table.is_none());
         let typed = |name: &str| {
             let data_type = self.schema.field_with_name(name).ok()?.data_type().clone();
-            spec.declared(name).is_none().then(|| DeclaredColumn { name: name.into(), data_type })
+            spec.declared(name).is_none().then(|| DeclaredColumn::new(name, data_type))
         };
         first.into_iter().flat_map(|file| file.part.partition_columns()).filter_map(typed).collect()
     }

@@ -6,6 +6,7 @@ use baton_connectors::{File, InputSpec, Snapshot};
 use baton_inputs::{DataRoot, Origin, Surveyed, survey_input};
 use baton_protocol::{Version, access::Sources, params::Params, view::Refusal};
 use baton_sql::InputPath;
+use baton_types::DeclaredColumn;
 
 use crate::{Definition, KeptTypes, PinnedInput, Submission, Summary, reach::Reach};
 
@@ -159,7 +160,11 @@ impl Basis<'_> {
 /// may say how its dates and numbers are written.
 fn keeps(new: &InputPath, old: &InputPath, snapshot: &Snapshot) -> bool {
     let (mut added, spec) = (old.spec.clone(), &new.spec);
-    if spec.service.is_none() && added.columns.iter().all(|it| spec.columns.contains(it)) && snapshot.takes(spec) {
+    let is_kept = |old: &DeclaredColumn| {
+        // The files that fit a strict type are read alike without that.
+        spec.columns.contains(old) || spec.columns.contains(&DeclaredColumn { is_strict: false, ..old.clone() })
+    };
+    if spec.service.is_none() && added.columns.iter().all(is_kept) && snapshot.takes(spec) {
         added.columns.clone_from(&spec.columns);
     }
     if added.optional.iter().all(|it| spec.optional.contains(it)) {

@@ -96,14 +96,12 @@ fn diagnostic((input, mut met): (&InputPath, Vec<(&str, &Objection)>)) -> Option
 /// Declares the types that the release before gave. Every other objection takes a decision.
 fn declarations(workflow: &str, input: &InputPath, met: &[(&str, &Objection)]) -> Option<Mend> {
     let undeclared = met.iter().filter(|(_, it)| it.ground == Ground::Undeclared);
-    let kept =
-        Vec::from_iter(undeclared.map(|&(column, it)| (column, it.keeping_text(column).unwrap_or_else(|| it.clone()))));
+    let kept = Vec::from_iter(undeclared.map(|&(column, it)| (column, it.keeping_answer(column))));
     let undeclared = Vec::from_iter(kept.iter().map(|(column, it)| (*column, it)));
     let keys = baton_connectors::mended_keys(&input.spec, &undeclared);
     let lines = Vec::from_iter(keys.iter().map(|(key, value)| format!("`{key}: {value}`"))).join(" and ");
     let note = format!(
-        "wrote {lines} for `{}`, by its first batch or its present files alone. Later ones must fit. \
-         A declared number also takes `007`, so make codes VARCHAR",
+        "wrote {lines} for `{}`, by its first batch or its present files alone. Later ones must fit, as before",
         input.name
     );
     (!keys.is_empty())

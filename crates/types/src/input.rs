@@ -134,6 +134,9 @@ pub struct DeclaredColumn {
     /// A plan's type.
     #[serde(with = "as_text")]
     pub data_type: DataType,
+    /// Whether a CSV cell fits only as it would if the type had been inferred. Then `007` is no number, and `Y` no boolean.
+    #[serde(default)]
+    pub is_strict: bool,
 }
 
 /// An input's `csv`. What is left out is found from each file.
@@ -147,8 +150,11 @@ pub struct CsvOptions {
     pub encoding: Option<String>,
     /// How dates are written, and perhaps times, with the specifiers of `strftime`.
     pub date_format: Option<String>,
-    /// The texts that stand for NULL, besides the empty one.
+    /// The texts that stand for NULL in every column, besides the empty one.
     pub nulls: Vec<String>,
+    /// Those that do so in single columns, by the names that the workflow gives.
+    #[serde(default)]
+    pub column_nulls: Vec<(String, Vec<String>)>,
     /// How many lines come before the header.
     pub skip: u64,
     /// How many lines come after the last row.
@@ -175,8 +181,18 @@ impl InputSpec {
 
     /// The type that is declared for a column. As in SQL, a name in lower case also stands for one with capitals.
     pub fn declared(&self, column: &str) -> Option<&DataType> {
+        self.declaration(column).map(|it| &it.data_type)
+    }
+
+    /// The entry of `columns` that has that type.
+    pub fn declaration(&self, column: &str) -> Option<&DeclaredColumn> {
         let exact = self.columns.iter().find(|it| it.name == column);
-        exact.or_else(|| self.columns.iter().find(|it| it.names(column))).map(|it| &it.data_type)
+        exact.or_else(|| self.columns.iter().find(|it| it.names(column)))
+    }
+
+    /// Whether the column is declared, and takes every spelling of its type.
+    pub fn is_lenient(&self, column: &str) -> bool {
+        self.declaration(column).is_some_and(|it| !it.is_strict)
     }
 
     /// Whether a file may lack the column.
@@ -185,7 +201,21 @@ impl InputSpec {
     }
 }
 
+impl CsvOptions {
+    /// The texts that stand for NULL in this column alone.
+    pub fn own_nulls(&self, column: &str) -> &[String] {
+        let exact = self.column_nulls.iter().find(|(name, _)| name == column);
+        let entry = exact.or_else(|| self.column_nulls.iter().find(|(name, _)| stands_for(name, column)));
+        entry.map_or(&[], |(_, texts)| texts)
+    }
+}
+
 impl DeclaredColumn {
+    /// One that is not strict.
+    pub fn new(name: &str, data_type: DataType) -> Self {
+        Self { name: name.into(), data_type, is_strict: false }
+    }
+
     /// Whether it may stand for this column.
     pub fn names(&self, column: &str) -> bool {
         stands_for(&self.name, column)

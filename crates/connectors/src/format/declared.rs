@@ -24,8 +24,10 @@ pub(crate) fn declare(survey: &mut Survey, spec: &InputSpec) -> Result<()> {
         }
     }
     let declared = spec.columns.iter().map(|it| (&it.name, "`columns` declares"));
-    let mut named =
-        declared.chain(spec.optional.iter().map(|name| (name, "`optional` lists without a type under `columns`")));
+    let with_nulls = spec.csv.column_nulls.iter().map(|(name, _)| (name, "`nulls` names"));
+    let mut named = declared
+        .chain(with_nulls)
+        .chain(spec.optional.iter().map(|name| (name, "`optional` lists without a type under `columns`")));
     if let Some((name, key)) = named.find(|(name, _)| !fields.iter().any(|field| stands_for(name, field.name()))) {
         let known = Vec::from_iter(fields.iter().take(20).map(|field| format!("`{:.60}`", field.name()))).join(", ");
         return Err(InputError::unsupported(

@@ -144,10 +144,15 @@ impl Sections {
 
     fn read_columns(&mut self, columns: Option<&Yaml>) -> Vec<DeclaredColumn> {
         let hint = "give VARCHAR, BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIME, TIMESTAMP, \
-                    TIMESTAMPTZ, or \"DECIMAL(12, 2)\" in quotes and with at most 38 digits";
+                    TIMESTAMPTZ, or \"DECIMAL(12, 2)\" in quotes and with at most 38 digits. STRICT may follow";
         let entries = self.entries(columns, "`columns`").into_iter().filter_map(|(name, written)| {
-            let data_type = self.option(Some(written), &name.value, hint, column_type)?;
-            Some(DeclaredColumn { name: name.value.to_string(), data_type })
+            let (data_type, is_strict) = self.option(Some(written), &name.value, hint, |written| {
+                match written.trim().rsplit_once(' ').filter(|(_, last)| last.eq_ignore_ascii_case("STRICT")) {
+                    Some((written, _)) => Some((column_type(written)?, true)),
+                    None => Some((column_type(written)?, false)),
+                }
+            })?;
+            Some(DeclaredColumn { name: name.value.to_string(), data_type, is_strict })
         });
         entries.collect()
     }
@@ -171,16 +176,34 @@ impl Sections {
             self.option(encoding, "encoding", hint, |label| Encoding::for_label_no_replacement(label.as_bytes()));
         let hint =
             r#"give the day, the month and the year in quotes, as in "%d.%m.%Y" or "%m/%d/%y", and no time zone"#;
+        let (nulls, column_nulls) = self.read_nulls(nulls);
         CsvOptions {
             delimiter,
             decimal,
             encoding: encoding.filter(|&encoding| encoding != UTF_8).map(|encoding| encoding.name().into()),
             date_format: self.option(date_format, "date_format", hint, |it| is_date_format(it).then(|| it.into())),
-            nulls: self.read_texts(nulls, "nulls", MAX_NULLS, r##"["#N/A", "NULL"]"##),
+            nulls,
+            column_nulls,
             skip_last: self.number(skip_last, "skip_last", 0..=MAX_SKIPPED_LINES).unwrap_or(0),
             names: self.read_texts(names, "names", MAX_NAMES, "[id, paid]"),
             skip: self.number(skip, "skip", 0..=MAX_SKIPPED_LINES).unwrap_or(0),
         }
+    }
+
+    /// Those of every column, and those of single ones.
+    fn read_nulls(&mut self, nulls: Option<&Yaml>) -> (Vec<String>, Vec<(String, Vec<String>)>) {
+        let example = r##"["#N/A", "NULL"]"##;
+        if !matches!(nulls, Some(Yaml { shape: Shape::Mapping(_), .. })) {
+            return (self.read_texts(nulls, "nulls", MAX_NULLS, example), Vec::new());
+        }
+        let (mut of_all, mut of_columns) = (Vec::new(), Vec::new());
+        for (column, texts) in self.entries(nulls, "`nulls`") {
+            match (&*column.value, self.read_texts(Some(texts), "nulls", MAX_NULLS, example)) {
+                ("*", texts) => of_all = texts,
+                (column, texts) => of_columns.push((column.into(), texts)),
+            }
+        }
+        (of_all, of_columns)
     }
 
     fn read_texts(&mut self, list: Option<&Yaml>, key: &str, most: usize, example: &str) -> Vec<String> {

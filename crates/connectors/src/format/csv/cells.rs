@@ -19,7 +19,7 @@ pub fn csv_cells(root: &str, path: &str) -> Result<Vec<(String, Cells)>, InputEr
     while sheet.advance(u64::MAX)? {
         let fields = Vec::from_iter(sheet.records.fields()?);
         for ((_, cells), &(_, field)) in columns.iter_mut().zip(&sheet.columns) {
-            let text = fields.get(field).map(|text| sheet.notation.text(text));
+            let text = fields.get(field).map(|text| sheet.notation(field).text(text));
             cells.push(text.filter(|text| !text.is_empty() || sheet.records.is_quoted(field)).map(Into::into));
         }
     }

@@ -17,15 +17,16 @@ use crate::{InputSpec, error::Result, objection::Objection};
 
 pub(crate) struct Column {
     data_type: DataType,
-    is_declared: bool,
+    /// See [`InputSpec::is_lenient`].
+    is_lenient: bool,
     /// The one that its dates were found to be in.
     date_format: Option<DateFormat>,
     builder: Builder,
 }
 
 impl Column {
-    pub fn new(_name: &str, data_type: &DataType, is_declared: bool) -> Self {
-        Self { data_type: data_type.clone(), is_declared, date_format: None, builder: Builder::new(data_type) }
+    pub fn new(_name: &str, data_type: &DataType, is_lenient: bool) -> Self {
+        Self { data_type: data_type.clone(), is_lenient, date_format: None, builder: Builder::new(data_type) }
     }
 
     pub(super) fn with_date_format(self, format: Option<&String>) -> Self {
@@ -54,7 +55,7 @@ impl Column {
     /// Adds a field, if it fits.
     #[inline]
     pub(super) fn push(&mut self, field: &str, notation: &Notation) -> Option<()> {
-        self.builder.push(&notation.plain(field, &self.data_type, self.is_declared, self.date_format.as_ref())?)
+        self.builder.push(&notation.plain(field, &self.data_type, self.is_lenient, self.date_format.as_ref())?)
     }
 }
 
@@ -65,7 +66,7 @@ pub(crate) fn survey_texts(
     spec: &InputSpec,
 ) -> Result<(DataType, Option<String>), Box<Objection>> {
     let (mut evidence, mut twins, notation) =
-        (Evidence::default(), Twins::default(), Notation::without_file(&spec.csv));
+        (Evidence::default(), Twins::default(), Notation::without_file(&spec.csv, column));
     for (at, (_, field)) in fields.iter().enumerate() {
         evidence.observe(field, &notation, (at, 0));
         twins.observe(|| Cell::new((at, 0), field), &notation.decimals.plain(field).unwrap_or_default(), usize::MAX);
@@ -81,7 +82,7 @@ pub(crate) fn survey_texts(
 /// Why a folder's name, which is in this `path`, is no value of the column.
 pub(crate) fn misfit_of_text(path: &str, text: &str, field: &Field, spec: &InputSpec) -> Objection {
     let (mut evidence, subject) = (Evidence::default(), Subject { column: field.name(), path_of: &|_| path.into() });
-    evidence.observe(text, &Notation::without_file(&spec.csv), (0, 0));
+    evidence.observe(text, &Notation::without_file(&spec.csv, field.name()), (0, 0));
     evidence.misfit(subject, field.data_type(), &Cell::new((0, 0), text), &Signs::default())
 }
 
@@ -101,7 +102,7 @@ pub(crate) fn parse_text(
     spec: &InputSpec,
     date_format: Option<&String>,
 ) -> Option<ArrayRef> {
-    let column = Column::new(field.name(), field.data_type(), spec.declared(field.name()).is_some());
+    let column = Column::new(field.name(), field.data_type(), spec.is_lenient(field.name()));
     let mut column = column.with_date_format(date_format);
-    column.push(text, &Notation::without_file(&spec.csv)).map(|()| column.take())
+    column.push(text, &Notation::without_file(&spec.csv, field.name())).map(|()| column.take())
 }

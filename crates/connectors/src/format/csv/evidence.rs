@@ -255,6 +255,7 @@ impl Evidence {
         let own = if self.numbers > 0 { self.declarable.without_times() } else { self.declarable }.data_type();
         let data_type = match declared {
             None => own,
+            Some(_) if self.has_leading_zero && self.numbers > 0 => return as_text(),
             Some(declared) if own.is_null() || (own == *declared && self.formats.is_some()) => declared.clone(),
             Some(declared) if own.is_temporal() && declared.is_temporal() && self.formats.is_some() => {
                 if own == DataType::Date32 { declared.clone() } else { own }

@@ -7,7 +7,7 @@ use baton_types::CsvOptions;
 
 use super::{dates::DateFormat, numbers::Decimals, values::Candidates};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Notation {
     pub decimals: Decimals,
     dates: Option<DateFormat>,
@@ -24,8 +24,15 @@ impl Notation {
         Self { decimals, dates, nulls: options.nulls.clone(), is_padded, is_between_commas: false }
     }
 
-    pub fn without_file(options: &CsvOptions) -> Self {
-        Self::new(options, options.decimal.map_or(Decimals::Plain, Decimals::Given), false)
+    pub fn without_file(options: &CsvOptions, column: &str) -> Self {
+        let common = Self::new(options, options.decimal.map_or(Decimals::Plain, Decimals::Given), false);
+        common.of_column(options, column).unwrap_or(common)
+    }
+
+    /// That of a column which has `nulls` of its own.
+    pub fn of_column(&self, options: &CsvOptions, column: &str) -> Option<Self> {
+        let own = options.own_nulls(column);
+        (!own.is_empty()).then(|| Self { nulls: [&self.nulls, own].concat(), ..self.clone() })
     }
 
     #[inline]
@@ -69,7 +76,7 @@ impl Notation {
         &self,
         field: &'a str,
         data_type: &DataType,
-        is_declared: bool,
+        is_lenient: bool,
         dates: Option<&DateFormat>,
     ) -> Option<Cow<'a, str>> {
         if matches!(data_type, DataType::Utf8) {
@@ -84,19 +91,19 @@ impl Notation {
                 // Many programs have no other way to write a date than as its midnight.
                 let is_midnight = |time: &str| time.len() > 1 && time.bytes().all(|byte| b" T0:.".contains(&byte));
                 Some(match plain.split_at_checked("2024-01-01".len()) {
-                    Some((day, time)) if is_declared && *data_type == DataType::Date32 && is_midnight(time) => {
+                    Some((day, time)) if is_lenient && *data_type == DataType::Date32 && is_midnight(time) => {
                         day.to_owned().into()
                     }
                     _ => plain,
                 })
             }
-            DataType::Boolean if is_declared => Some(Cow::Borrowed(match &*text.to_ascii_lowercase() {
+            DataType::Boolean if is_lenient => Some(Cow::Borrowed(match &*text.to_ascii_lowercase() {
                 "y" | "yes" | "1" => "true",
                 "n" | "no" | "0" => "false",
                 _ => text,
             })),
             _ if !data_type.is_numeric() => Some(text.into()),
-            _ if is_declared => self.decimals.declared(text).filter(|plain| !plain.is_empty()),
+            _ if is_lenient => self.decimals.declared(text).filter(|plain| !plain.is_empty()),
             _ => self.decimals.plain(text),
         }
     }

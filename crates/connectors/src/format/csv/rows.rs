@@ -47,7 +47,7 @@ impl Rows {
         let mut columns = sheet.by_field(|_| None);
         for (&column, field) in wanted.columns.iter().zip(&fields) {
             let (Some(field), column) = (*field, wanted.schema.field(column)) else { continue };
-            let values = Column::new(column.name(), column.data_type(), wanted.spec.declared(column.name()).is_some());
+            let values = Column::new(column.name(), column.data_type(), wanted.spec.is_lenient(column.name()));
             columns[field] = Some(values.with_date_format(wanted.mapping.date_formats.get(column.name())));
         }
         // No plan decides whether a run fails, so those that are not wanted count too.
@@ -62,10 +62,11 @@ impl Rows {
     }
 
     fn read_row(&mut self) -> Result<()> {
-        let Sheet { records, notation, .. } = &self.sheet;
+        let records = &self.sheet.records;
         for (at, (column, field)) in
             self.columns.iter_mut().zip(records.fields()?.chain(std::iter::repeat(""))).enumerate()
         {
+            let notation = self.sheet.notation(at);
             if let Some(Some(signs)) = self.signs.get_mut(at) {
                 signs.observe(undecorated(notation.text(field)).1, notation.decimals, (0, records.line()));
             }

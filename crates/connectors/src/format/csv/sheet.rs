@@ -18,7 +18,9 @@ const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 pub(super) struct Sheet {
     /// At the current row.
     pub records: Records,
-    pub notation: Notation,
+    notation: Notation,
+    /// For each field of a record, that of its column, if it has one of its own.
+    own_notations: Vec<Option<Notation>>,
     /// Each column's name, and its position among a record's fields.
     pub columns: Vec<(String, usize)>,
     /// Whether it may have any.
@@ -71,7 +73,18 @@ impl Sheet {
         let unnamed = header.iter().filter(|name| name.is_empty()).count();
         let columns = header.iter().cloned().zip(0..).filter(|(name, _)| !name.is_empty() || unnamed == 1).collect();
         let (header_line, options) = (records.line(), options.clone());
-        let sheet = Self { records, notation, columns, has_rows, header, header_line, has_closing_delimiter, options };
+        let own_notations = header.iter().map(|name| notation.of_column(&options, name)).collect();
+        let sheet = Self {
+            records,
+            notation,
+            own_notations,
+            columns,
+            has_rows,
+            header,
+            header_line,
+            has_closing_delimiter,
+            options,
+        };
         if sheet.options.names.is_empty() && sheet.header_is_row() {
             return Err(sheet.without_header());
         } else if let Some(row) = first_row.filter(|_| unnamed > 1)
@@ -81,6 +94,12 @@ impl Sheet {
             return Err(row.damaged(format!("has values in columns that have no name; {advice}")));
         }
         Ok(sheet)
+    }
+
+    /// How this field of each record is written.
+    #[inline]
+    pub fn notation(&self, field: usize) -> &Notation {
+        self.own_notations.get(field).and_then(Option::as_ref).unwrap_or(&self.notation)
     }
 
     fn header_is_row(&self) -> bool {

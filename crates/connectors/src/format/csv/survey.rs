@@ -249,15 +249,17 @@ fn scan(opener: &Opener, spec: &InputSpec, files: &[File], index: usize, start: 
         None => Some((Use::Infer, Seen::default())),
         Some(DataType::Utf8) => None,
         Some(declared) => {
-            Some((Use::Check(Column::new(column, declared, true).into(), declared.is_numeric()), Seen::default()))
+            let values = Column::new(column, declared, spec.is_lenient(column));
+            Some((Use::Check(values.into(), declared.is_numeric()), Seen::default()))
         }
     });
     let (first, first_line, mut rows) = (sheet.records.text.offset(), sheet.records.next_line.unwrap_or(0), 0);
     let mut last_line = 0;
     while sheet.advance(end)? {
         last_line = sheet.records.line();
-        let (notation, place) = (&sheet.notation, (index, sheet.records.line()));
-        for (field, purpose) in sheet.records.fields()?.zip(&mut uses) {
+        let place = (index, sheet.records.line());
+        for (at, (field, purpose)) in sheet.records.fields()?.zip(&mut uses).enumerate() {
+            let notation = sheet.notation(at);
             match purpose {
                 Some((Use::Infer, seen)) => seen.evidence.observe(field, notation, place),
                 Some((Use::Check(column, is_numeric), seen)) => {

@@ -77,10 +77,10 @@ impl Twins {
         let of_field = sheet.by_field(|name| searches.iter().position(|(column, _)| column == name));
         let most_numbers = MOST_NUMBERS / searches.len();
         while !Self::are_over(searches) && sheet.advance(u64::MAX)? {
-            for (field, search) in sheet.records.fields()?.zip(&of_field) {
-                let (Some(search), text) = (search, sheet.notation.text(field).trim()) else { continue };
-                let (cell, plain) =
-                    (|| Cell::new((file, sheet.records.line()), text), sheet.notation.decimals.plain(text));
+            for (at, (field, search)) in sheet.records.fields()?.zip(&of_field).enumerate() {
+                let (Some(search), notation) = (search, sheet.notation(at)) else { continue };
+                let text = notation.text(field).trim();
+                let (cell, plain) = (|| Cell::new((file, sheet.records.line()), text), notation.decimals.plain(text));
                 searches[*search].1.observe(cell, &plain.unwrap_or_default(), most_numbers);
             }
         }

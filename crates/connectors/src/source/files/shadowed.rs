@@ -166,7 +166,7 @@ impl Folder<'_> {
     }
 
     fn declaring(&self, data_type: &DataType) -> InputSpec {
-        let columns = vec![DeclaredColumn { name: self.column.into(), data_type: data_type.clone() }];
+        let columns = vec![DeclaredColumn::new(self.column, data_type.clone())];
         InputSpec { columns, csv: self.spec.csv.clone(), ..InputSpec::default() }
     }
 }

@@ -102,7 +102,7 @@ impl<'a> Rows<'a> {
 
 fn push(
     column: &mut TextColumn,
-    DeclaredColumn { name, data_type }: &DeclaredColumn,
+    DeclaredColumn { name, data_type, .. }: &DeclaredColumn,
     field: &str,
 ) -> Result<(), Unreadable> {
     let text = match data_type {
