@@ -10,7 +10,8 @@ use baton_types::DeclaredColumn;
 
 use crate::{Definition, KeptTypes, PinnedInput, Submission, Summary, reach::Reach};
 
-/// Before it, a pin could have wrong partition values, or take a stored column for a missing one.
+/// Before it, a pin could have wrong partition values, take a stored column for a missing one, or hold a misread model or
+/// PostgreSQL value.
 const FIRST_EDITION_WITH_SOUND_PINS: u32 = 3;
 
 /// What a submission is derived from.
@@ -32,18 +33,13 @@ pub struct Basis<'a> {
 }
 
 impl Basis<'_> {
-    /// For each of `paths`, the position of the input of the parent that it takes over, if any. The parent has these `old` paths.
-    pub(crate) async fn inherited(
-        &self,
-        root: DataRoot<'_>,
-        old: &[InputPath],
-        paths: &[InputPath],
-    ) -> Result<Vec<Option<usize>>, Refusal> {
+    /// Refuses `paths` unless each of the parent's `old` ones is refreshed, or can be taken over.
+    fn check_refresh(&self, old: &[InputPath], paths: &[InputPath]) -> Result<(), Refusal> {
         if let Some(name) = self.refresh.iter().find(|name| paths.iter().all(|input| input.name != **name)) {
             let names = Vec::from_iter(paths.iter().map(|input| input.name.as_str())).join(", ");
             return Err(Refusal::Invalid(format!("there is no input `{name:.128}` to refresh; there are: {names}")));
         }
-        let is_kept = |at: usize| paths.iter().any(|new| keeps(new, &old[at], &self.parent.definition.inputs[at]));
+        let is_kept = |at: usize| self.is_kept(old, at, paths);
         if let Some(InputPath { name, .. }) =
             (0..old.len()).find(|&at| !is_kept(at) && !self.refresh.contains(&old[at].name)).map(|at| &old[at])
         {
@@ -54,15 +50,30 @@ impl Basis<'_> {
         if self.parent.definition.edition < FIRST_EDITION_WITH_SOUND_PINS {
             let pins = old.iter().zip(self.parent.inputs.iter().zip(&self.parent.definition.inputs));
             let unsound = pins.filter(|(old, (input, snapshot))| {
-                !old.is_stream && !self.refresh.contains(&old.name) && says_more_than_its_files(input, snapshot)
+                !old.is_stream && !self.refresh.contains(&old.name) && says_more_than_its_files(old, input, snapshot)
             });
             let options = Vec::from_iter(unsound.map(|(old, _)| format!("--refresh {}", old.name))).join(" ");
             if !options.is_empty() {
                 return Err(Refusal::Invalid(format!(
-                    "the parent's release may have misread the partitions or the columns of its inputs; add `{options}`"
+                    "the parent's release may have misread some of its inputs; add `{options}`"
                 )));
             }
         }
+        Ok(())
+    }
+
+    fn is_kept(&self, old: &[InputPath], at: usize, paths: &[InputPath]) -> bool {
+        paths.iter().any(|new| keeps(new, &old[at], &self.parent.definition.inputs[at]))
+    }
+
+    /// For each of `paths`, the position of the input of the parent that it takes over, if any. The parent has these `old` paths.
+    pub(crate) async fn inherited(
+        &self,
+        root: DataRoot<'_>,
+        old: &[InputPath],
+        paths: &[InputPath],
+    ) -> Result<Vec<Option<usize>>, Refusal> {
+        self.check_refresh(old, paths)?;
         let mut positions = Vec::new();
         for new in paths {
             let mut position = old.iter().position(|old| old.name == new.name);
@@ -70,7 +81,7 @@ impl Basis<'_> {
                 // A stream's later batches can be read anew although the first, which only gives the columns, is gone.
                 let is_gone = self.base > 0
                     && new.spec.path.contains("{iteration}")
-                    && position.is_some_and(is_kept)
+                    && position.is_some_and(|at| self.is_kept(old, at, paths))
                     && survey_input(root, &new.spec).await.is_err_and(|error| !error.is_transient());
                 position = position.filter(|_| is_gone);
             }
@@ -177,7 +188,87 @@ fn keeps(new: &InputPath, old: &InputPath, snapshot: &Snapshot) -> bool {
     (&new.name, spec, new.refresh) == (&old.name, &added, old.refresh)
 }
 
-/// Whether the pin has partition values, or says how its files' columns are found.
-fn says_more_than_its_files(input: &PinnedInput, snapshot: &Snapshot) -> bool {
-    input.files.iter().chain(&input.pruned).any(File::is_in_partition) || !snapshot.mapping.is_by_name()
+/// Whether the pin has partition values, a model or a database's rows, or says how its files' columns are found.
+fn says_more_than_its_files(path: &InputPath, input: &PinnedInput, snapshot: &Snapshot) -> bool {
+    input.files.iter().chain(&input.pruned).any(File::is_in_partition)
+        || !snapshot.mapping.is_by_name()
+        || path.spec.is_model
+        || path.spec.service.is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, path::Path};
+
+    use baton_protocol::{admission::Demand, review::Tables, stored, view::EmptyTables};
+    use baton_sql::Workflow;
+
+    use super::*;
+
+    const WORKFLOW: &str = "
+inputs:
+  plain: plain.csv
+  parted: parted/
+  uneven: uneven/
+  rates: {postgres: {connection: claims, table: rates}}
+  today: days/{iteration}/
+loop: {iterations: 2}
+steps: {s: SELECT k FROM plain}
+sinks: {out: {from: s}}
+";
+    const FILES: [(&str, &str); 6] = [
+        ("plain.csv", "k\n1\n"),
+        ("parted/year=2024/a.csv", "k\n1\n"),
+        ("uneven/a.csv", "k,extra\n1,2\n"),
+        ("uneven/b.csv", "k\n3\n"),
+        ("days/1/year=2024/a.csv", "k\n1\n"),
+        ("days/1/_SUCCESS", ""),
+    ];
+
+    /// The submission as that edition has stored it. The database's table has the pin of a plain file.
+    fn parent(root: &Path, paths: &[InputPath], edition: u32) -> Submission {
+        let root = root.to_str().unwrap();
+        let file_of = |input: &InputPath| if input.spec.is_captured() { &paths[0] } else { input }.spec.clone();
+        let pins = paths.iter().map(|input| baton_connectors::look_at(root, &file_of(input))).collect::<Vec<_>>();
+        pins.iter().for_each(|pin| _ = pin.as_ref().unwrap());
+        let (definition, inputs) = Definition::new(WORKFLOW, root, Params::default(), paths, pins).unwrap();
+        let (analyst, data, tables, work) = Default::default();
+        let submission = Submission {
+            definition: Definition { edition, ..definition },
+            inputs,
+            rows: 1,
+            demand: Demand { analyst, data, tables, bytes: 0, workers: 1, work },
+            footprint_bytes: 0,
+            columns: EmptyTables { state: Vec::new(), sinks: Vec::new() },
+            tables: Tables { state: Vec::new(), sinks: Vec::new(), steps: Vec::new() },
+            inheritance: Default::default(),
+            refreshed_for: None,
+            groups: Default::default(),
+            places: None,
+            nonce: 0,
+        };
+        stored::decode(&stored::encode(&submission)).unwrap()
+    }
+
+    #[test]
+    fn a_fork_must_refresh_the_pins_that_an_old_edition_may_have_misread() {
+        let (root, paths) = (tempfile::tempdir().unwrap(), Workflow::parse(WORKFLOW).unwrap().inputs().to_vec());
+        for (path, rows) in FILES.map(|(path, rows)| (root.path().join(path), rows)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, rows).unwrap();
+        }
+        let asked_for = |edition, refresh: &[&str]| {
+            let (parent, sources) = (&parent(root.path(), &paths, edition), &Sources::default());
+            let refresh = &Vec::from_iter(refresh.iter().map(|&name| name.into()));
+            let basis = Basis { parent, sources, refresh, base: 1, kept_types: None, queries: None, columns: vec![] };
+            let refusal = basis.check_refresh(&paths, &paths).err()?;
+            Some(refusal.to_string().split('`').nth(1).unwrap().to_owned())
+        };
+        for edition in [0, 1, 2] {
+            assert_eq!(asked_for(edition, &[]).unwrap(), "--refresh parted --refresh uneven --refresh rates");
+            assert_eq!(asked_for(edition, &["parted", "rates"]).unwrap(), "--refresh uneven");
+            assert_eq!(asked_for(edition, &["parted", "uneven", "rates"]), None);
+        }
+        assert_eq!([3, 4, crate::EDITION].map(|edition| asked_for(edition, &[])), [None, None, None]);
+    }
 }

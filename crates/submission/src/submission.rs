@@ -171,7 +171,7 @@ impl Stored for Submission {
 
 impl Definition {
     /// `pins` are those of the workflow's `paths`, in order. If one has failed, this makes a dry run.
-    fn new(
+    pub(crate) fn new(
         workflow: &str,
         data: &str,
         params: Params,
