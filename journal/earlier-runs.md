@@ -27,7 +27,8 @@ A fork compiled its parent's workflow, to number the state and the carried table
 
 The state's columns are in the submission. A carried table's are stored nowhere but in its rows, so the fork compares the types of each batch that it copies. Their names are
 not stored at all, and a file that swapped two columns of one type would have swapped their values in silence. Names do not depend on meanings, so they are compared with those of the
-parent's workflow, mended in memory. Only if that still does not compile are they not compared.
+parent's workflow, mended in memory. At first that took its graph, and a parent that no mend could make compile was not compared at all, which was a wrong answer. Now only the
+names are bound, with no types, in the table's `start` and in what that reads (`sql/compile/column_names.rs`). If even that fails, the fork is refused.
 
 Saved rules are data, and may have a `/` of integers. Each is bound as `--state` would bind it, so the fork is refused at once and does not fail in its first iteration.
 

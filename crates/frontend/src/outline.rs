@@ -33,7 +33,7 @@ impl Worker {
     }
 
     /// See [`baton_submission::Plans::to_describe`].
-    pub(crate) async fn graph_to_describe(&self, definition: &Definition) -> Result<Option<Arc<Graph>>, Refusal> {
+    async fn graph_to_describe(&self, definition: &Definition) -> Result<Option<Arc<Graph>>, Refusal> {
         let definition = self.while_it_fits(self.parts.plans.to_describe(self.turn(), definition)).await??;
         match self.compile(&definition).await? {
             Err(error @ NoPlan::NoRoom(_)) => Err(Refusal::Unavailable(error.to_string())),

@@ -165,6 +165,13 @@ impl Workflow {
         carried.map(|table| (table.name.value.to_string(), table.key.iter().map(|it| it.value.to_string()).collect()))
     }
 
+    /// The names of each carried table's columns, even if the workflow does not compile. They are `None` only if its `start`, or a
+    /// query that this reads, cannot be parsed or has a name that cannot be bound.
+    pub fn carried_columns(&self, facts: &[InputFacts]) -> Vec<Option<Vec<String>>> {
+        let facts = Vec::from_iter(facts.iter().map(Some));
+        query::with_stack_for(self.bytes, || compile::carried_columns(&self.sections, &facts))
+    }
+
     /// The names of its carried tables and its steps.
     pub fn steps(&self) -> Vec<String> {
         let tables =

@@ -205,3 +205,20 @@ fn syntax_that_would_be_ignored_is_refused_by_name() {
     }
     step("SELECT '/*! text */' AS a, /*+ a hint */ 1e3 AS b FROM claims WHERE id IN (1)AND id = 1AND true").unwrap();
 }
+
+#[test]
+fn a_carried_table_has_its_names_though_the_workflow_does_not_compile() {
+    let names = |start: &str| {
+        let steps =
+            "steps: {s: 'SELECT id, amount / 2 AS half, CAST([id] AS DATE) AS day FROM claims', t: SELECT FROM FROM}";
+        let sections = format!("{steps}\ncarry: {{c: {{key: [id], start: '{start}'}}}}");
+        assert!(compile(&sections).is_err());
+        let workflow = Workflow::parse(&format!("{sections}\nloop: {{iterations: 3}}\ninputs: {{claims: claims/}}\n"));
+        let schema = Schema::new(["id", "amount"].map(|name| Field::new(name, DataType::Int64, true)).to_vec());
+        let [names] = workflow.unwrap().carried_columns(&[InputFacts::new(schema.into(), 9)]).try_into().unwrap();
+        names.map(|names| names.join(" "))
+    };
+    assert_eq!(names("SELECT 0 AS b, id, 0 AS a FROM claims").unwrap(), "b id a");
+    assert_eq!(names("SELECT * EXCLUDE (day) FROM s JOIN claims USING (id)").unwrap(), "id half amount");
+    assert_eq!(names("SELECT * FROM t"), None);
+}

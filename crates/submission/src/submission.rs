@@ -263,6 +263,11 @@ impl Definition {
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
 
+    /// See [`Workflow::carried_columns`]. Only for a workflow that was accepted.
+    pub fn carried_columns(&self) -> Result<Vec<Option<Vec<String>>>, Vec<Diagnostic>> {
+        Ok(self.parse()?.carried_columns(&Vec::from_iter(self.inputs.iter().map(facts))))
+    }
+
     /// Only for a workflow that a dry run has compiled.
     pub fn compile(&self) -> Result<Arc<Graph>, Vec<Diagnostic>> {
         let (workflow, facts) = (self.parse()?, Vec::from_iter(self.inputs.iter().map(facts)));

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::{
     Descent, Kinship, LoadedRun, Shape, check_state_size, checkpoints::Wanted, handover::Checkpoint,
-    inherit::Offspring, not_saved, scratch::Scratch, shape::check_carried_names,
+    inherit::Offspring, not_saved, scratch::Scratch,
 };
 use crate::{Worker, lost_columns::check_queries, unavailable};
 
@@ -120,10 +120,12 @@ impl Worker {
         if parent.record.is_of_other_edition() {
             let child = conceive(request, &fork.refresh, parent.submission.definition.kept_types.clone()).await?;
             fit(&parent.shape, &child)?;
-            if !parent.shape.carried.is_empty()
-                && let Some(described) = self.graph_to_describe(&parent.submission.definition).await?
-            {
-                check_carried_names(&described, &child.graph).map_err(Refusal::Invalid)?;
+            if !parent.shape.carried.is_empty() {
+                // A column without a name of its own is called as it is written, so its mends count.
+                let mended = self.parts.plans.to_describe(self.turn(), &parent.submission.definition);
+                let mended = self.while_it_fits(mended).await??;
+                let names = self.compute(move || mended.carried_columns()).await?.map_err(Refusal::Diagnostics)?;
+                parent.shape.check_carried_names(&names, &child.graph).map_err(Refusal::Invalid)?;
             }
             return Ok(child);
         }

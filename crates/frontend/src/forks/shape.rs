@@ -103,18 +103,24 @@ impl Shape {
         }
         Ok(())
     }
-}
 
-/// Carried rows go by position, and an earlier release has not stored their columns' names. Its workflow still has them.
-pub(super) fn check_carried_names(parent: &Graph, fork: &Graph) -> Result<(), String> {
-    let names = |schema: &SchemaRef| Vec::from_iter(schema.fields().iter().map(|field| field.name().clone()));
-    for table in &parent.carried {
-        if !fork.carried.iter().any(|it| it.name == table.name && names(&it.schema) == names(&table.schema)) {
-            let (name, columns) = (&table.name, names(&table.schema).join(", "));
-            return Err(format!("a fork keeps its parent's carried table `{name}`, with these columns: {columns}"));
+    /// Carried rows go by position, and are stored without their columns' `names`. Those come from the workflow's text.
+    pub(super) fn check_carried_names(&self, names: &[Option<Vec<String>>], fork: &Graph) -> Result<(), String> {
+        for (CarriedTable { name, .. }, columns) in self.carried.iter().zip(names) {
+            let Some(columns) = columns else {
+                return Err(format!(
+                    "this release cannot read the `start` of the parent's carried table `{name}`, and so cannot tell which saved \
+                     column is which; submit the workflow as a new run"
+                ));
+            };
+            let has_names = |schema: &SchemaRef| schema.fields().iter().map(|field| field.name()).eq(columns);
+            if !fork.carried.iter().any(|it| it.name == *name && has_names(&it.schema)) {
+                let columns = columns.join(", ");
+                return Err(format!("a fork keeps its parent's carried table `{name}`, with these columns: {columns}"));
+            }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 fn columns(schema: &SchemaRef) -> Vec<(&String, &DataType)> {

@@ -4,6 +4,7 @@
 
 mod access;
 mod assemble;
+mod column_names;
 mod slashes;
 mod start_params;
 mod tables;
@@ -17,7 +18,7 @@ use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
 
 use self::access::Role;
-pub use self::slashes::unseen_rules;
+pub use self::{column_names::carried_columns, slashes::unseen_rules};
 use crate::{
     InputFacts, Location,
     algebra::{Emitter, Rel, expr::stored},

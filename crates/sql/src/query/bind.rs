@@ -68,6 +68,12 @@ impl Binder {
         self.plan(query).map(|plan| (plan, resolved.names, resolved.repeats.add_to(slashes.of_integers())))
     }
 
+    /// Only the names. The tables need no types for that.
+    pub fn names(self, mut query: Query) -> Result<Vec<String>, Vec<SqlError>> {
+        bind_models(&mut query.syntax, &self.models)?;
+        Ok(resolve(&mut query.syntax, &self.tables)?.names)
+    }
+
     fn follow_slashes(&mut self, syntax: &mut impl ast::VisitMut) -> Arc<Slashes> {
         let slashes = Arc::new(Slashes::take_from(syntax));
         self.planners = Some([slashes.clone() as _].into_iter().chain(REGISTRY.planners.iter().cloned()).collect());
