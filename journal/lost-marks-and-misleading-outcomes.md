@@ -56,3 +56,18 @@ A word such as `version: newest` would have said the same twice.
 ## URLs as paths
 
 One function gives every argument of the type `PathBuf` the same parser, so a new argument cannot forget it. It also refuses `s3:/lake`, which Python's `Path` makes of `s3://lake`.
+
+## A run from before its first delivery
+
+**Problem.** The note is in the run's record, so a backup from before the first delivery lacks it. The original then delivered, the queue was worked off and
+`baton_progress` emptied, and the restored cluster took the database for new and sent everything again. A copy of the folders did the same.
+
+**Choice.** A record that has come from another cluster says nothing of what that cluster did next. So all its connections count as marked, until `redeliver` is given
+in *this* cluster (`marks_known_to`). The order names the cluster, as it would otherwise travel with the next backup and open the same hole. The price is one
+command for each restored run that had never delivered.
+
+| instead | why not |
+| --- | --- |
+| note all connections as the record is restored | A copy's records are not rewritten. |
+| note them in `allow-delivery` | One write for each run, and a repeated restore adds runs after it. |
+| take a database that has other runs' marks for intact | A guess: one run's rows may have been removed. |

@@ -255,6 +255,41 @@ def test_the_receipt_stands_in_for_the_progress_of_a_queue_that_was_worked_off(r
         assert table(database) == [2]
 
 
+@pytest.mark.parametrize("way", ["restore", "copy"])
+def test_a_run_from_before_its_first_delivery_does_not_take_a_wiped_database_for_new(way, site, database, tmp_path):
+    database.kill()
+    with site("a") as a:
+        feed(tmp_path, 1, 2)
+        submit(a, tmp_path, DELIVERED, "live", tmp_path)
+        a.wait_for_version("live", 2)
+        a.command("backup", "--to", tmp_path / "place")
+    if way == "copy":
+        shutil.copytree(a.folder, tmp_path / "b")
+    database.start()
+    with site("a") as a:
+        reach(a, 2)
+    database.query("DELETE FROM queue; DELETE FROM baton_progress")
+    with site("b") as b:
+        if way == "restore":
+            b.command("restore", "--from", tmp_path / "place")
+        wait_for_reason(b, "live", "baton allow-delivery")
+        b.command("allow-delivery")
+        wait_for_reason(b, "live", "baton redeliver")
+        assert table(database) == []
+        # The order holds in this cluster alone, though a backup has it.
+        database.query("ALTER TABLE baton_progress ADD CONSTRAINT closed CHECK (false)")
+        b.command("redeliver", "live")
+        b.command("backup", "--to", tmp_path / "of-b/place")
+        database.query("ALTER TABLE baton_progress DROP CONSTRAINT closed")
+        reach(b, 2)
+        assert table(database) == [0, 1]
+    database.query("DELETE FROM queue; DELETE FROM baton_progress")
+    with site("c") as c:
+        take_over(c, tmp_path / "of-b")
+        wait_for_reason(c, "live", "baton redeliver")
+        assert table(database) == []
+
+
 @pytest.mark.parametrize("error", ["raise_exception", "query_canceled"])
 def test_a_table_that_cannot_be_searched_gets_a_new_run(error, site, database, tmp_path):
     database.query(

@@ -15,6 +15,7 @@ from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
 from lake.conftest import Lake
 from lake.test_iceberg import create, newest, store_options
+from test_postgres import wait_for_reason
 
 ROWS = pa.table({"informant": ["Joe", "Eve"], "unit": ["motor", "siu"]})
 REFUSED = "restricted to groups"
@@ -208,6 +209,9 @@ def test_nor_does_a_restore_let_a_revoked_persons_run_deliver(tmp_path):
     with Postgres() as database, delivering(database, tmp_path / "new", "--allow-data", old.data) as new:
         new.command("restore", "--from", tmp_path / "backup")
         new.command("allow-delivery")
+        for run in runs:
+            wait_for_reason(new, run, "baton redeliver")
+            new.command("redeliver", run)
         assert [wait_for_version_2_or_a_stop(new, run)["version"] for run in runs] == [0, 2]
 
 

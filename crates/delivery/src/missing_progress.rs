@@ -21,7 +21,9 @@ impl SinkWriter {
                      the last version that must not come again: ({row}, {version})"
                 )));
             }
-            _ if self.worker.was_marked(id, uid, connection).await? => return Err(RetryableFailure::LostProgress(row)),
+            _ if self.worker.may_have_marked(id, uid, connection).await? => {
+                return Err(RetryableFailure::LostProgress(row));
+            }
             _ => 0,
         };
         session.put_back_progress(run, version).await

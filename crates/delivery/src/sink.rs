@@ -148,7 +148,7 @@ pub enum RetryableFailure {
     Fenced,
     /// With the values of the run's row in the progress table, but for the version.
     #[error(
-        "baton_progress has lost this run's row. If the tables have lost the run's rows too, `baton redeliver RUN` sends all again. \
+        "baton_progress has lost this run's row, or the run was restored without one. If the tables should get all its rows, run `baton redeliver RUN`. \
          Otherwise put the row back, with the last version N that must not come again: ({0}, N)"
     )]
     LostProgress(String),

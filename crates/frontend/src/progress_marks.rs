@@ -2,8 +2,13 @@
 //!
 //! A database without one may be new to the run, restored from before it, or one whose rows were worked off and whose mark was
 //! then removed. The run's record tells the first from the others. Only a person can tell those apart, so delivery waits for one.
+//!
+//! The record of a run that was restored or copied tells nothing: its original may have delivered after the backup.
+
+use std::collections::BTreeSet;
 
 use baton_protocol::{
+    Digest,
     record::RunRecord,
     view::{Refusal, RunStatus},
 };
@@ -11,13 +16,20 @@ use baton_protocol::{
 use crate::{Worker, deliveries, runs::Terms, unavailable};
 
 impl Worker {
-    /// Whether this connection's database has had the run's mark.
-    pub async fn was_marked(&self, id: &str, uid: &str, connection: &str) -> Result<bool, Refusal> {
+    /// Whether this connection's database has, or may have, had the run's mark.
+    pub async fn may_have_marked(&self, id: &str, uid: &str, connection: &str) -> Result<bool, Refusal> {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
-        Ok(self.meant(&entry, id, &mut Some(uid.into())).await?.marked_in.contains(connection))
+        let record = self.meant(&entry, id, &mut Some(uid.into())).await?;
+        Ok(possible_marks(record, self.heir_of(id).await?).contains(connection))
     }
 
-    /// The same, as far as this worker knows without asking.
+    /// The digest of this cluster's identity, if the run has come from another.
+    async fn heir_of(&self, id: &str) -> Result<Option<Digest>, Refusal> {
+        let (identity, has_come) = (Digest::of(self.site().await?.identity.as_bytes()), self.restored_at(id).await?);
+        Ok(has_come.map(|_| identity))
+    }
+
+    /// Whether the mark is noted, as far as this worker knows without asking.
     pub fn seems_marked(&self, id: &str, connection: &str) -> bool {
         self.parts.registry.seen.newest(id).is_some_and(|record| record.marked_in.contains(connection))
     }
@@ -47,16 +59,25 @@ impl Worker {
         let (uid, reports) = (record.status().uid, deliveries::confirmed_reports(&self.parts, record).await);
         let mut lacking = reports.map_err(unavailable)?;
         lacking.retain(|_, report| report.retry_status.is_none() && !report.delivered.contains_key(&uid));
-        let forget = |record: &mut RunRecord| match record
-            .marked_in
-            .extract_if(.., |connection| lacking.contains_key(connection))
-            .count()
-        {
-            0 => Err(Refusal::Invalid(format!("no database is known to have lost the progress of run {id}"))),
-            _ => Ok(()),
+        let heir = self.heir_of(id).await?;
+        let forget = |record: &mut RunRecord| {
+            let mut marks = possible_marks(record, heir);
+            if marks.extract_if(.., |connection| lacking.contains_key(connection)).count() == 0 {
+                return Err(Refusal::Invalid(format!("no database is known to have lost the progress of run {id}")));
+            }
+            (record.marked_in, record.marks_known_to) = (marks, heir);
+            Ok(())
         };
         let record = self.change(id, terms, forget).await?;
         self.parts.registry.confirm(&record).await.map_err(unavailable)?;
         Ok(record.status())
+    }
+}
+
+/// The connections whose database may have had the run's mark. For the `heir`, see [`Worker::heir_of`].
+fn possible_marks(record: &RunRecord, heir: Option<Digest>) -> BTreeSet<String> {
+    match heir.is_none() || heir == record.marks_known_to {
+        true => record.marked_in.clone(),
+        false => record.facts.destinations.iter().map(|it| it.connection.clone()).collect(),
     }
 }

@@ -176,6 +176,7 @@ mod tests {
             ended_at_ms: Some(MOST),
             finish: Some(crate::ledger::Finish::Unconverged),
             marked_in: (0..MAX_DESTINATIONS).map(|number| format!("{number:024}")).collect(),
+            marks_known_to: Some(DIGEST),
             restored_at: Some(MOST),
             deleted_at_ms: Some(MOST),
         };

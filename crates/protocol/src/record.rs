@@ -139,6 +139,10 @@ pub struct RunRecord {
     /// The connections whose database has had a mark of its progress. One that lacks that now has lost it.
     #[serde(default)]
     pub marked_in: BTreeSet<String>,
+    /// If it has come from another cluster, that may have marked any database since. So `marked_in` counts as complete only in
+    /// the cluster whose identity has this digest, where a person has said so.
+    #[serde(default)]
+    pub marks_known_to: Option<Digest>,
     /// When its last coordinator expected it to finish.
     #[serde(default)]
     pub expected_end_ms: Option<u64>,
@@ -267,6 +271,7 @@ impl RunRecord {
             ended_at_ms: None,
             finish: None,
             marked_in: BTreeSet::new(),
+            marks_known_to: None,
             expected_end_ms: None,
             restored_at: None,
             deleted_at_ms: None,
@@ -480,6 +485,7 @@ impl RunRecord {
         let are_same_orders = (&self.commands, &self.amendments) == (&other.commands, &other.amendments);
         gist(self) == gist(other)
             && (&self.batches, &self.marked_in) == (&other.batches, &other.marked_in)
+            && self.marks_known_to == other.marks_known_to
             && are_same_orders
     }
 
