@@ -27,8 +27,9 @@ sinks: {totals: {from: totals}}
 ---
 data:
   points/: |
-    SELECT CASE WHEN i = 70001 THEN 70000 WHEN i < 89998 THEN i END AS id, 'claim ' || i AS text_id,
-           ['a', 'b'][1 + i % 7 % 2] AS kind, CASE WHEN i % 40000 <> 9 THEN (i * 53 % 401) * 0.125e0 - 20 END AS x
+    SELECT CASE WHEN i = 70001 AND ODD THEN 70000 WHEN i < 89998 OR NOT ODD THEN i END AS id, 'claim ' || i AS text_id,
+           ['a', 'b'][1 + i % 7 % 2] AS kind,
+           CASE WHEN i % 40000 <> 9 OR NOT ODD THEN (i * 53 % 401) * 0.125e0 - 20 END AS x
     FROM range(90000) t(i)
 """
 QUERIES = [
@@ -44,6 +45,10 @@ QUERIES = [
     "SELECT id, k, w / sum(w) OVER (PARTITION BY id) AS v FROM keyed",
     "SELECT id, k, w * n / z v FROM (SELECT id, sum(w) z, count(w) n FROM keyed GROUP BY id) JOIN keyed USING (id)",
     "SELECT id, max(k) AS k, sum(exp(-d)) + avg(d) + x AS v FROM pairs GROUP BY id, x",
+    "SELECT id, arg_min(k, d) AS k, arg_max(x - k, d) AS v FROM pairs GROUP BY id, x",
+    "SELECT id, k, exp(-d * d) / sum(exp(-d * d) + 1e-9 * k) OVER (PARTITION BY id) AS v FROM pairs",
+    "SELECT id, k, d AS v FROM pairs QUALIFY row_number() OVER (PARTITION BY id ORDER BY floor(d) DESC, k DESC) = 1",
+    "SELECT id, k, w AS v FROM keyed QUALIFY row_number() OVER (PARTITION BY id ORDER BY w DESC, k) = 1",
 ]
 
 
@@ -65,13 +70,15 @@ def shuffling(tmp_path_factory):
         yield cluster
 
 
+# Odd points have NULLs and an id that repeats. A vector program leaves their batches to the operators.
+@pytest.mark.parametrize("odd", ["true", "false"])
 @pytest.mark.parametrize("query", QUERIES)
-def test_the_answer_is_the_same(query, plain, sharding, shuffling, tmp_path):
+def test_the_answer_is_the_same(query, odd, plain, sharding, shuffling, tmp_path):
     # By its prices, the planner would group so few rows on the coordinator.
     cluster = shuffling if query.endswith("GROUP BY id, x") else sharding
-    workflow, data = Case.parse("layers", WORKFLOW.replace("QUERY", query)).write(tmp_path)
+    workflow, data = Case.parse("layers", WORKFLOW.replace("QUERY", query).replace("ODD", odd)).write(tmp_path)
     plain.run(workflow, data, tmp_path / "want")
-    run = f"layers-{QUERIES.index(query)}"
+    run = f"layers-{QUERIES.index(query)}-{odd}"
     cluster.command("run", workflow, "--data", data, "--out", tmp_path / "got", "--id", run)
     oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
     assert "in layers" in cluster.command("explain", run).output

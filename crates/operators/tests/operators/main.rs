@@ -4,6 +4,7 @@
 mod aggregate;
 mod carried;
 mod fetch;
+mod fused;
 mod harness;
 mod join;
 mod lane;
