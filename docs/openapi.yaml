@@ -958,7 +958,7 @@ components:
         table: {$ref: "#/components/schemas/Rows"}
     Explanation:
       type: object
-      required: [status, first_version, epochs, versions, absent, replans, once, in_loop, stages, edges]
+      required: [status, first_version, epochs, versions, absent, replans, once, in_loop, iterations, stages, edges]
       properties:
         status: {$ref: "#/components/schemas/RunStatus"}
         first_version: {type: integer, description: The first that the figures cover.}
@@ -968,8 +968,24 @@ components:
         replans: {type: array, items: {$ref: "#/components/schemas/Replan"}, description: Its changes of plan. The figures are of the newest plan.}
         once: {$ref: "#/components/schemas/Part"}
         in_loop: {$ref: "#/components/schemas/Part"}
+        iterations: {type: array, items: {$ref: "#/components/schemas/Iteration"}, description: Up to 32 of the epoch's newest. A run that has ended keeps none.}
         stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
         edges: {type: array, items: {$ref: "#/components/schemas/Edge"}}
+    Iteration:
+      type: object
+      required: [version, opened_s, workers]
+      properties:
+        version: {type: integer}
+        opened_s: {type: number, description: "When the coordinator opened it, since its epoch began."}
+        workers: {type: array, items: {$ref: "#/components/schemas/Share"}}
+    Share:
+      type: object
+      required: [worker, late_s, elapsed_s, busy_s]
+      properties:
+        worker: {type: string}
+        late_s: {type: number, description: How much longer the Open marker took to reach it than the quickest one has.}
+        elapsed_s: {type: number, description: From that marker to its Checkpoint.}
+        busy_s: {type: number, description: "For how long its threads were busy, on average."}
     Replan:
       type: object
       required: [epoch, after, reason]

@@ -43,6 +43,7 @@ def test_a_finished_run_keeps_its_figures_when_every_worker_has_gone(claims, tmp
         cluster.wait_for_phase(run, "finished")
         wait_for("the figures to reach the catalog", lambda: archived(cluster))
         before = explain(cluster, run)
+        assert before["iterations"] == []
         baton("down", "--dir", cluster.folder)
         cluster.up()
         figures = explain(cluster, run)
@@ -72,6 +73,10 @@ def test_a_running_run_is_explained_through_a_pause_and_the_death_of_its_coordin
         run.advance(3)
         stages = explain(cluster, run.id)["stages"]
         assert {stage["progress"]["oldest"] for stage in stages if stage["when"] == "in_loop"} == {4}
+        iterations = explain(cluster, run.id)["iterations"]
+        assert [(it["version"], len(it["workers"])) for it in iterations] == [(1, 3), (2, 3), (3, 3)]
+        assert all(0 <= share["busy_s"] <= share["elapsed_s"] for it in iterations for share in it["workers"])
+        assert "The last 3 iterations took" in cluster.command("explain", run.id).stdout
         cluster.command("pause", run.id)
         assert covered() == (1, 3, 3)
         cluster.command("resume", run.id)

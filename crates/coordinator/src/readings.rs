@@ -58,7 +58,7 @@ impl Readings {
         let entry = self.registry.get(id).await?;
         let Some(record) = entry.live().filter(|record| record.phase.has_ended()) else { return Ok(()) };
         let Some(reading) = self.reading_of(record).await? else { return Ok(()) };
-        self.catalog.swap(&key(record), None, stored::encode(&reading)).await?;
+        self.catalog.swap(&key(record), None, stored::encode(&reading.totals())).await?;
         // A delete that came in between has found nothing to remove.
         if self.registry.get(id).await?.live().is_none_or(|now| now.run != record.run) {
             self.forget(record).await?;

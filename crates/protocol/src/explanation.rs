@@ -26,6 +26,8 @@ pub struct Explanation {
     pub once: Part,
     /// The work of all iterations.
     pub in_loop: Part,
+    /// The epoch's newest iterations that all of its workers have ended. A run that has ended keeps none.
+    pub iterations: Vec<Iteration>,
     /// Every stage, each after those that feed it.
     pub stages: Vec<Stage>,
     /// Every edge.
@@ -69,6 +71,30 @@ pub struct Effort {
     pub network_bytes: u64,
     /// The rows of sinks that it sorted.
     pub sorted_rows: u64,
+}
+
+/// Where one iteration's time went.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Iteration {
+    /// The version that it read.
+    pub version: Version,
+    /// When the coordinator opened it, since its epoch began.
+    pub opened_s: f64,
+    /// Each worker's part.
+    pub workers: Vec<Share>,
+}
+
+/// One worker's part of an iteration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    /// Its name.
+    pub worker: String,
+    /// How much longer the `Open` took to reach it than the quickest one has.
+    pub late_s: f64,
+    /// From that `Open` to its `Checkpoint`.
+    pub elapsed_s: f64,
+    /// For how long its threads were busy, on average.
+    pub busy_s: f64,
 }
 
 /// When a stage runs.

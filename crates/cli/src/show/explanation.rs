@@ -1,6 +1,6 @@
 //! A run's plan with its figures: first every stage, then the steps by their cost, where the eye comes to rest.
 
-use baton_protocol::explanation::{Explanation, Part, Stage, When};
+use baton_protocol::explanation::{Explanation, Iteration, Part, Share, Stage, When};
 use indicatif::{HumanBytes, HumanCount};
 
 use super::{Lines, count, status_line};
@@ -34,7 +34,29 @@ pub fn explanation(explanation: &Explanation) -> Lines {
         lines.push(String::new());
         describe_part(title, part, &mut lines);
     }
+    lines.extend(describe_pace(&explanation.iterations));
     lines.into_iter().collect()
+}
+
+fn describe_pace(iterations: &[Iteration]) -> Option<String> {
+    let [first, .., last] = iterations else { return None };
+    let mean = |of: fn(&Share) -> f64, place: fn(usize) -> usize| {
+        let pick = |iteration: &Iteration| {
+            let mut times = Vec::from_iter(iteration.workers.iter().map(of));
+            times.sort_by(f64::total_cmp);
+            times[place(times.len())]
+        };
+        time(iterations.iter().map(pick).sum::<f64>() / iterations.len() as f64)
+    };
+    Some(format!(
+        "  The last {} iterations took {} each. Each kept its busiest worker's threads busy for {}, and the median's for {}; \
+         its last `Open` was {} late.",
+        iterations.len(),
+        time((last.opened_s - first.opened_s) / (last.version - first.version) as f64),
+        mean(|share| share.busy_s, |workers| workers - 1),
+        mean(|share| share.busy_s, |workers| workers / 2),
+        mean(|share| share.late_s, |workers| workers - 1),
+    ))
 }
 
 fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<String>) {

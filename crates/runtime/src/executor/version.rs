@@ -46,6 +46,7 @@ pub(super) fn open(
     if work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
         return Err(Fault::RetryableFailure(RetryableFailure::OtherPlan));
     }
+    executor.meter.open_version(version);
     let state = decode_state(executor, &encoded_state)?;
     let opened = Arc::new(Opened {
         executor: executor.clone(),

@@ -12,6 +12,7 @@ use baton_protocol::{
 use super::{
     Reading,
     reading::{Suspect, Totals, WorkerReading},
+    timeline,
 };
 
 /// A run's plan, with what each part of it has done. The reading must [fit](Reading::fits) the plan.
@@ -37,6 +38,7 @@ impl Figures<'_> {
             replans: record.replans.history(),
             once: self.part(Scope::Once, |worker| worker.once),
             in_loop: self.part(Scope::EachVersion, |worker| worker.in_loop),
+            iterations: timeline::iterations(&Vec::from_iter(workers.values().map(|it| (&*it.name, &it.timeline)))),
             stages: (0..self.plan.stages.len()).map(|stage| self.stage(stage)).collect(),
             edges: (0..self.plan.edges.len()).map(|edge| self.edge(edge)).collect(),
         }

@@ -6,6 +6,7 @@
 mod explain;
 mod gather;
 mod reading;
+mod timeline;
 
 use std::{
     collections::VecDeque,
@@ -20,8 +21,11 @@ use baton_protocol::{BEFORE_LOOP, Epoch, Rank, Version, checkpoint::RunKey, expl
 use parking_lot::Mutex;
 
 pub(crate) use self::gather::gather;
-use self::reading::{OperatorReading, Standing, Suspect, Totals, WorkerReading};
 pub use self::{explain::explain, gather::Survey, reading::Reading};
+use self::{
+    reading::{OperatorReading, Standing, Suspect, Totals, WorkerReading},
+    timeline::Timeline,
+};
 use crate::message::Start;
 
 /// A worker keeps the meters of so many runs that it has left.
@@ -37,6 +41,7 @@ pub(crate) struct Meter {
     epoch: Epoch,
     first: Version,
     rank: Rank,
+    began: Instant,
     counts: Mutex<Counts>,
 }
 
@@ -78,15 +83,18 @@ impl Meters {
         let has_same_plan = |Counts { reading, .. }: &Counts| {
             reading.sizing == plan.sizing && reading.revision == plan.replan && reading.fits(plan)
         };
-        let (reading, worker) = match earlier.filter(has_same_plan) {
+        let (reading, mut worker) = match earlier.filter(has_same_plan) {
             Some(Counts { reading, worker, .. }) => (reading.continued(start.epoch), worker),
             None => {
                 let worker = WorkerReading { name: start.worker_group[rank].name.clone(), ..WorkerReading::default() };
                 (Reading::new(plan, start.epoch, start.first), worker)
             }
         };
-        let counts = Mutex::new(Counts { reading, worker, is_prepared: false, since: Instant::now() });
-        let meter = Arc::new(Meter { run: start.run.clone(), epoch: start.epoch, first: start.first, rank, counts });
+        worker.timeline = Timeline::new(rank == start.coordinator, start.worker_group[rank].threads);
+        let began = Instant::now();
+        let counts = Mutex::new(Counts { reading, worker, is_prepared: false, since: began });
+        let meter =
+            Arc::new(Meter { run: start.run.clone(), epoch: start.epoch, first: start.first, rank, began, counts });
 
         let idle: Vec<_> = (0..meters.len()).filter(|&other| Arc::strong_count(&meters[other]) == 1).collect();
         if idle.len() >= MAX_IDLE_METERS {
@@ -117,6 +125,7 @@ impl Meter {
         let busy_s = began.elapsed().as_secs_f64();
         let mut counts = self.counts.lock();
         counts.totals(version).busy_s += busy_s;
+        counts.worker.timeline.add_job(version, busy_s);
         stage.into_iter().for_each(|stage| counts.reading.stages[stage].busy_s += busy_s);
         result
     }
@@ -229,6 +238,13 @@ impl Meter {
         self.counts.lock().reading.stages[stage].settling_rows += rows as u64;
     }
 
+    /// A version's `Open` has come.
+    pub fn open_version(&self, version: Version) {
+        if version != BEFORE_LOOP {
+            self.counts.lock().worker.timeline.open(version, self.began.elapsed().as_secs_f64());
+        }
+    }
+
     /// A version's `Checkpoint` has passed through this worker.
     pub fn add_version(&self, version: Version) {
         let mut counts = self.counts.lock();
@@ -237,6 +253,7 @@ impl Meter {
             counts.is_prepared = true;
         } else {
             counts.worker.versions += 1;
+            counts.worker.timeline.end(version, self.began.elapsed().as_secs_f64());
         }
     }
 }

@@ -13,6 +13,8 @@ use baton_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::timeline::Timeline;
+
 /// What one or more workers have counted of a run: rows, bytes and time, by stage and by edge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
@@ -99,6 +101,8 @@ pub(super) struct WorkerReading {
     pub versions: u64,
     pub once: Totals,
     pub in_loop: Totals,
+    #[serde(default)]
+    pub timeline: Timeline,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -142,6 +146,12 @@ impl Reading {
         standings.for_each(|standing| *standing = Standing::default());
         self.edges.iter_mut().for_each(|edge| edge.blocked_lanes = 0);
         Self { epoch, epochs: self.epochs + 1, ..self }
+    }
+
+    /// Leaves out the workers' timelines, which are too large to keep for every run.
+    pub fn totals(mut self) -> Self {
+        self.workers.values_mut().for_each(|worker| worker.timeline = Timeline::default());
+        self
     }
 
     /// Whether its lists are as long as the plan's. One that came from another release may not be.
