@@ -143,7 +143,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [one-stop](one-stop.md): How earlier releases are turned away, by checks that they already make.
 - [earlier-runs](earlier-runs.md): No list says which queries kept their meaning. A fork goes on from what was stored.
 - [named-messages](named-messages.md): Control messages are MessagePack with names, and rows stay positional.
-- [coded-reasons](coded-reasons.md): Reasons as enums are written, as a patch, and have not been run.
+- [coded-reasons](coded-reasons.md): A reason gets its code where it is made, and not by its wording.
 - [lasting-restrictions](lasting-restrictions.md): A restriction is state, which only a command lifts.
 - [encrypting-the-catalog](encrypting-the-catalog.md): The catalog is encrypted whole, and workers keep former keys.
 - [lost-marks-and-misleading-outcomes](lost-marks-and-misleading-outcomes.md): A lost mark of progress waits for an order, and outcomes that misled are refused or named.

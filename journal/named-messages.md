@@ -35,4 +35,4 @@ a run. It now hands the run over if the other side has more machines. With one m
 **A wrong guess.** The tests first gave the upgraded workers `BATON_DISABLED_RULES=all`, so that they would plan differently. But the coordinator sends its own rules with the run,
 so all made the same plan, and the upgrade under load passed without testing that. The pose `other-plans` changes the plan's digest, and the test asserts that an epoch has ended over it.
 
-**Left.** Many variants are still tuples, which cannot grow, though the structs in them can. Reasons are still texts, whose code is found by their wording. A change of both is [written, and not merged](coded-reasons.md).
+**Left.** Some variants are still tuples, which cannot grow, though the structs in them can. Those of calls and markers got names with [the codes of reasons](coded-reasons.md).
