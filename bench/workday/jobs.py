@@ -12,6 +12,7 @@ from .options import Options
 
 SHARES = {"small": 0.85, "medium": 0.14, "all": 0.01}
 SUBSETS = {"small": 8, "medium": 3, "all": 1}
+UNTUNED_SHARE = 1 / 3
 
 
 @dataclass(frozen=True)
@@ -48,12 +49,15 @@ def schedule(options: Options) -> list[Job]:
     chance = random.Random(options.seed)
     sizes = [size for size, share in SHARES.items() for _ in range(max(1, round(share * options.runs)))]
     chance.shuffle(sizes)
-    jobs = []
+    jobs: list[Job] = []
     for number, size in enumerate(sizes):
         days = options.days + (number >= runs_before_the_append(options))
         width = {"small": 1, "medium": max(2, options.days // 50), "all": days}[size]
         ranks = range(min(SUBSETS[size], days // width))
         end = days - width * chance.choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
-        workflow = chance.choice(options.workflows[:2] if size == "all" else options.workflows)
+        if size == "all":
+            workflow = chance.choice(options.giants) if any(job.size == "all" for job in jobs) else "rings"
+        else:
+            workflow = chance.choice(options.untuned if chance.random() < UNTUNED_SHARE else options.workflows)
         jobs.append(Job(size, workflow, range(end - width, end)))
     return jobs

@@ -1,7 +1,9 @@
 """One machine's nodes, which begin on empty disks and follow the timetable. None is secured."""
 
+import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -12,8 +14,10 @@ from pathlib import Path
 from . import gauges, timetable
 from .fleet import CATALOG_PORT, addresses, members, workers_of
 from .options import Options
+from .stalls import stalling
 
 POLL_S = 0.2
+SLOW_SLICE_S = 0.02
 
 
 class Machine:
@@ -25,14 +29,21 @@ class Machine:
         self._changing = threading.Lock()
         self._ticks_of_workers: dict[subprocess.Popen[bytes], int] = {}
         self._is_upgraded = False
+        self._environment = dict(os.environ)
 
     def serve(self, start: float | None) -> None:
         """Without a `start`, nothing befalls it."""
         shutil.rmtree(self._dir, ignore_errors=True)
+        stalls = self._options.stalls if start is not None else 0
         try:
-            self._start()
-            with gauges.serving(self._host, self._gauges), ThreadPoolExecutor() as pool:
-                parts = [pool.submit(part, start) for part in (self._die, self._upgrade) if start is not None]
+            with (
+                stalling(os.environ["AWS_ENDPOINT"], stalls) as self._environment["AWS_ENDPOINT"],
+                gauges.serving(self._host, self._gauges),
+                ThreadPoolExecutor() as pool,
+            ):
+                self._start()
+                hardships = (self._die, self._upgrade, self._slow_down)
+                parts = [pool.submit(part, start) for part in hardships if start is not None]
                 try:
                     self._over.wait()
                 finally:
@@ -48,8 +59,19 @@ class Machine:
             if self._over.wait(start + seconds - time.time()):
                 return
             with self._changing:
-                {"die": self._kill, "return": self._start}[event]()
+                if (event == "die") == bool(self._nodes):
+                    {"die": self._kill, "return": self._start}[event]()
             print(f"{self._host}: {event}, from {seconds:.0f} to {time.time() - start:.0f} s", flush=True)
+
+    def _slow_down(self, start: float) -> None:
+        while not self._over.wait(SLOW_SLICE_S):
+            if (seconds := time.time() - start) > 0 and timetable.is_slow(self._options, self._host, seconds):
+                workers = list(filter(None, map(self._nodes.get, self._workers)))
+                for number, pause_s in (signal.SIGSTOP, SLOW_SLICE_S), (signal.SIGCONT, 0):
+                    for worker in workers:
+                        with contextlib.suppress(ProcessLookupError):
+                            worker.send_signal(number)
+                    time.sleep(pause_s)
 
     def _upgrade(self, start: float) -> None:
         """A dead machine returns with the new binary. A drain that fails shows as one more death."""
@@ -111,7 +133,7 @@ class Machine:
         with self._log(name).open("a") as log:
             # Linux can share the processor by session. In one, all nodes would weigh as much as one part of the store.
             self._nodes[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment, start_new_session=True
             )
 
     def _kill(self) -> None:

@@ -18,6 +18,8 @@ class Options(argparse.Namespace):
     without_notes: bool
     share: str
     workflows: list[str]
+    untuned: list[str]
+    giants: list[str]
     analysts: int
     think: float
     runs: int
@@ -30,6 +32,9 @@ class Options(argparse.Namespace):
     memory: str
     start: float | None
     death_every: float
+    rack_dies_at: float
+    slow: float
+    stalls: float
     upgrade: str
     upgrade_at: float
     upgrade_takes: float
@@ -55,11 +60,12 @@ def parse(description: str | None) -> Options:
     add("--share", default="1/1", metavar="K/N")
 
     add = parser.add_argument_group("the analysts").add_argument
+    add("--workflows", type=_words, default="calibrate,logistic,rulebook,bayes", help="[%(default)s]")
     add(
-        "--workflows",
-        type=_words,
-        default="calibrate,logistic,rulebook,bayes",
-        help="only the first two read all claims",
+        "--untuned", type=_words, default="backlog,velocity,ledger,routes", help="for a third of the runs [%(default)s]"
+    )
+    add(
+        "--giants", type=_words, default="calibrate,logistic", help="read all claims, as does one `rings` [%(default)s]"
     )
     add("--analysts", type=int, default=120)
     add("--think", type=float, default=30, help="mean seconds before each run [%(default)s]")
@@ -75,6 +81,9 @@ def parse(description: str | None) -> Options:
     add("--memory", default="3GiB", help="for each worker [%(default)s]")
     add("--start", type=float, metavar="T")
     add("--death-every", type=float, default=60, help="seconds; each lasts half of that. 0 for none [%(default)s]")
+    add("--rack-dies-at", type=float, default=240, help="a tenth of the machines, for 30 s. 0 for never [%(default)s]")
+    add("--slow", type=float, default=0.1, help="this share of the machines runs half of the time [%(default)s]")
+    add("--stalls", type=float, default=0.01, help="this share of the reads waits for 5 s [%(default)s]")
     add(
         "--upgrade",
         choices=["restart", "drain", "hasty"],

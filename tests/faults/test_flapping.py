@@ -1,4 +1,4 @@
-"""A machine that keeps failing. These tests count epochs; `bench/flapping` measures the time."""
+"""A machine that keeps failing. These tests count epochs; `bench/churn.py` measures the time."""
 
 import time
 
