@@ -22,7 +22,7 @@ Each record is fetched twice, so the limits alone take 94 s, 94 s and 47 s. Unde
 | **Ask the leader on the fetches' connection, without blocking** | two small requests a second for each reader that waits |
 
 `kafka/silence.rs` asks where the partition ends. An answer that covers the wanted offsets renews the patience. That also covers an open transaction, whose own check is gone.
-A fetch now has 20 s, and at most 4 MiB. The short timeout was what found a frozen leader's successor, so each probe also asks the other replicas about the topic.
+A fetch now has 30 s, and at most 4 MiB. The short timeout was what found a frozen leader's successor, so each probe also asks the other replicas about the topic.
 
 That was measured by freezing the leader of a live run's partition, three times each, on the same busy host. The election took 6.2 to 6.7 s, and one record was sent after it.
 
@@ -33,6 +33,13 @@ That was measured by freezing the leader of a live run's partition, three times 
 | **after 100 ms** | 8.4, 7.4, 7.7 s | 0.3, 0.4, 0.5 s |
 
 The first two ran side by side, and the third later, beside tests. No run ended its epoch. The first table's figures are from before this change.
+
+## A probe waits out the quota too
+
+With 15 s for an answer to the probe, the test of the second row above failed once in the gate. The wrong guess was that a probe is answered within one throttle.
+A broker sends its empty answer at once and then mutes the connection, for up to its window of 11 s. The library has by then sent the next fetch, which is ahead of the probe, and may be throttled again.
+With the limit lifted, the longest silence was 11.1 s in four runs of that test, and 15.3 s with two to four runs under one quota. So a silence may now last 30 s.
+A worker that is cut off from the brokers in mid-fetch keeps its run for 15 s longer. Brokers with a longer window than the default are not covered.
 
 ## A wrong protocol
 

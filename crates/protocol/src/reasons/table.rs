@@ -43,7 +43,7 @@ codes! {
     AwaitingBatch = "awaiting_batch", "waiting for _SUCCESS",
         "Complete the stream's next batch. Meanwhile the run may pause, to give others its memory.";
     AwaitingBrokers = "awaiting_brokers", "waiting for the brokers",
-        "A batch of a Kafka topic is 3 s overdue. After 15 s another worker tries.";
+        "A batch of a Kafka topic is 3 s overdue. After 15 to 30 s another worker tries.";
     InputUnconfirmed = "input_unconfirmed", "too few workers confirm",
         "Let most [reference machines](guarantees.md#inputs) see the same files.";
     InputMissing = "input_missing", "no worker sees an input",

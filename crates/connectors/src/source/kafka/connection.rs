@@ -18,6 +18,7 @@ use super::{
     listener::Listener,
     native::{Handle, code_of},
     retries::patiently,
+    silence::LONGEST_SILENCE,
 };
 use crate::{InputError, error::Result};
 
@@ -32,15 +33,13 @@ const FETCH_BYTES: usize = 16 << 20;
 static CONNECTIONS: OnceLock<HashMap<String, String>> = OnceLock::new();
 
 /// A connection may override these.
-const DEFAULTS: [(&str, &str); 9] = [
+const DEFAULTS: [(&str, &str); 8] = [
     ("client.id", "baton"),
     ("ssl.ca.location", "probe"),
     ("reconnect.backoff.max.ms", "500"),
     ("retry.backoff.max.ms", "500"),
     ("fetch.error.backoff.ms", "100"),
     ("fetch.queue.backoff.ms", "1"),
-    // A fetch may take long on a slow link, and would begin anew. See `silence` for when it is given up.
-    ("socket.timeout.ms", "20000"),
     ("topic.metadata.refresh.interval.ms", "500"),
     ("metadata.max.age.ms", "900000"),
 ];
@@ -112,7 +111,10 @@ impl Client {
             return Err(InputError::missing(&path, format!("needs the connection `{}`; {advice}", topic.connection)));
         };
         let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
-        let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(connection)).chain(FIXED.iter().map(owned));
+        // A fetch may take long on a slow link or under a quota, and would begin anew.
+        let timeout = [("socket.timeout.ms", &*LONGEST_SILENCE.as_millis().to_string())].map(|pair| owned(&pair));
+        let defaults = timeout.into_iter().chain(DEFAULTS.iter().chain(tuning).map(owned));
+        let all = defaults.chain(properties(connection)).chain(FIXED.iter().map(owned));
         let consumer = ClientConfig::from_iter(all)
             .set(
                 "isolation.level",

@@ -9,7 +9,7 @@ use baton_sandbox::Supervisor;
 use rdkafka::error::RDKafkaErrorCode as Code;
 
 /// After brokers have been silent for so long, another worker is tried. By default they take up to 11 s to replace a dead leader.
-pub(super) const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(15);
 /// A slow broker has this long to answer. After that, attempts are short, as each stays with the broker that it has chosen.
 const FIRST_ATTEMPT: Duration = Duration::from_secs(5);
 const LATER_ATTEMPT: Duration = Duration::from_millis(500);

@@ -11,8 +11,11 @@ use std::{
 use baton_sandbox::Supervisor;
 use rdkafka::error::RDKafkaErrorCode as Code;
 
-use super::{connection::Client, native::Probe, retries::PATIENCE};
+use super::{connection::Client, native::Probe};
 
+/// A broker mutes a connection that is over its quota, by default for up to 11 s. A probe can wait that out twice, as a second
+/// fetch is ahead of it.
+pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// It is soon, as a reader learns by it that its leader has been replaced.
 const FIRST_PROBE: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,6 +49,6 @@ impl Silence {
             self.probe_at = now + PROBE_INTERVAL;
             self.probe.ask()?;
         }
-        if now - self.heard_at > PATIENCE { Err(Code::OperationTimedOut) } else { Ok(()) }
+        if now - self.heard_at > LONGEST_SILENCE { Err(Code::OperationTimedOut) } else { Ok(()) }
     }
 }
