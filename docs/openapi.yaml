@@ -342,6 +342,21 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {type: object, required: [id, params]}}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/queries:
+    post:
+      operationId: query
+      summary: Answers a query, and saves nothing. Hanging up ends it.
+      description: >-
+        The answer begins once it is computed, and `Baton-Rows` says how many rows it has. If a worker fails after that, the
+        connection is closed without the last chunk. In a diagnostic, the query's lines count on from the workflow's.
+      parameters:
+        - {name: format, in: query, schema: {enum: [json, csv, arrow, frames], default: json}, description: "`frames` is only for Baton's own client."}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+      responses:
+        "200":
+          description: The rows. JSON has an object on each line.
+          content: {application/x-ndjson: {}, text/csv: {}, application/vnd.apache.arrow.stream: {}, application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/addresses:
     get:
       operationId: addresses
@@ -644,6 +659,17 @@ components:
           description: "Values for the workflow's `params`. A string is read as the type of its parameter's default, so a date is \"2024-02-29\"."
           type: object
           additionalProperties: {type: [boolean, number, string]}
+        owner: {type: string, description: A secured cluster goes by the token instead.}
+        workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
+    Query:
+      type: object
+      required: [sql]
+      properties:
+        sql: {type: string, description: "One `SELECT` or `DESCRIBE`, in which a path in quotes is a table."}
+        data: {type: string, description: "The data root, as every worker sees it."}
+        workflow: {type: string, description: "The text of a workflow, whose tables it may read as they are in iteration 1."}
+        tables: {type: object, additionalProperties: {type: string}, description: Paths that it may read by these names.}
+        params: {type: object, additionalProperties: {type: [boolean, number, string]}, description: "Values for the workflow's `params`."}
         owner: {type: string, description: A secured cluster goes by the token instead.}
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
     RunStatus:

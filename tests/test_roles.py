@@ -29,6 +29,7 @@ ROUTES = {
     "GET /v1/runs": (TOKEN, ""),
     "POST /v1/runs": (GROUP, ""),
     "POST /v1/sweeps": (GROUP, ""),
+    "POST /v1/queries": (GROUP, ""),
     "GET /v1/runs/{id}": (GROUP, ""),
     "GET /v1/runs/{id}/state": (GROUP, ""),
     "GET /v1/runs/{id}/explain": (GROUP, ""),
@@ -73,6 +74,7 @@ POINTLESS = ("/drain", "/forget", "/file", "POST /v1/restore", "/restore/runs", 
 @pytest.fixture
 def cluster(tmp_path):
     (tmp_path / "data/siu").mkdir(parents=True)
+    (tmp_path / "data/siu/t.csv").write_text("id\n1\n")
     logging = {"BATON_LOG": "info,baton_api=debug", "BATON_LOG_FORMAT": "json"}
     options = "--restrict-data", f"{tmp_path}/data/siu=siu", "--restrict-postgres", "spare=siu"
     with SecuredCluster(tmp_path, 2, *options, **logging) as cluster:
@@ -98,6 +100,7 @@ def body(template, role, data):
     submission = new | {"workflow": "params: {p: 1}\nloop: {iterations: 1}", "data": str(data)}
     return {
         "/v1/runs": submission,
+        "/v1/queries": {"sql": "SELECT * FROM 't.csv'", "data": str(data.parent.parent)},
         "/v1/sweeps": submission | {"values": {"p": [1]}},
         "/v1/runs/{id}/fork": new | {"version": 1},
         "/v1/runs/{id}/amend": new | {"table": "knob", "rows": {"json": [{"k": 1}]}},

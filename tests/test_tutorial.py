@@ -16,6 +16,6 @@ def test_the_tutorial(tmp_path):
     (workflow,) = blocks(PAGE, "yaml")
     (tmp_path / "queue.yaml").write_text(workflow)
     printed = shell("".join(blocks(PAGE, "sh")), tmp_path, PIP_NO_INDEX="1")
-    assert len(blocks(PAGE, "text")) == 3
+    assert len(blocks(PAGE, "text")) == 4
     for shown in blocks(PAGE, "text"):
         assert shortened(shown) in shortened(printed)

@@ -12,6 +12,7 @@ authenticates exactly as that does.
 from ._cluster import Cluster, check, explain, generate, local
 from ._errors import BatonError, Diagnostic, RunError, WorkflowError
 from ._provenance import Input, InputFile, Provenance
+from ._query import sql
 from ._rows import Rows
 from ._run import Run
 from ._status import Delivery, Phase, Status
@@ -38,4 +39,5 @@ __all__ = [
     "explain",
     "generate",
     "local",
+    "sql",
 ]

@@ -10,6 +10,8 @@ from typing import Any
 from ._command import Caller, answers, checked
 from ._errors import BatonError
 from ._files import Place, Value, as_file
+from ._query import ask
+from ._rows import Rows
 from ._run import Run
 from ._status import Status
 from ._sweep import Sweep
@@ -90,6 +92,20 @@ class Cluster:
             return Sweep(
                 [(it["params"], self.run(it["id"])) for it in self._caller.new_runs("sweep", *options, "--", file)]
             )
+
+    def sql(
+        self,
+        query: str,
+        /,
+        data: Place = ".",
+        *,
+        workflow: Place | Mapping[str, Any] | None = None,
+        params: Mapping[str, Value] | None = None,
+        workers: int | None = None,
+        **tables: Any,
+    ) -> Rows:
+        """Like `baton.sql`, on this cluster. Tables from memory need `staging`, unless the workers are on this host."""
+        return ask(self._caller, self._staging, query, data, workflow, params, workers, tables)
 
     def run(self, id: str) -> Run:
         """A run that was submitted earlier."""

@@ -32,20 +32,24 @@ def binary() -> str:
 
 
 @contextlib.contextmanager
-def output(*arguments: object, variables: Mapping[str, str] | None = None) -> Iterator[IO[bytes]]:
-    """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C."""
+def output(*arguments: object, variables: Mapping[str, str] | None = None, given: bytes = b"") -> Iterator[IO[bytes]]:
+    """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C.
+
+    It must read what is `given` on its stdin before it writes much.
+    """
     command, environment = [binary(), *map(str, arguments)], {**os.environ, **(variables or {})}
     if any("\0" in argument for argument in command):
         raise BatonError("a parameter, a key or a name cannot hold the character U+0000")
     # A file, as a pipe that no one reads would fill up during a long outage.
     with (
         tempfile.TemporaryFile() as notes,
-        subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=notes, env=environment
-        ) as it,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=notes, env=environment) as it,
     ):
+        assert it.stdin
         assert it.stdout
         try:
+            with contextlib.suppress(BrokenPipeError), it.stdin:
+                it.stdin.write(given)
             yield it.stdout
         except BaseException:
             it.kill()
@@ -102,5 +106,5 @@ class Caller:
         (only,) = answers("explain", "--", id, variables=self._variables)
         return only
 
-    def output(self, verb: str, *arguments: object) -> contextlib.AbstractContextManager[IO[bytes]]:
-        return output(verb, *self._options, *arguments, variables=self._variables)
+    def output(self, verb: str, *arguments: object, given: bytes = b"") -> contextlib.AbstractContextManager[IO[bytes]]:
+        return output(verb, *self._options, *arguments, variables=self._variables, given=given)

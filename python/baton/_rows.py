@@ -1,6 +1,7 @@
-"""Rows of a sink or a state table, for whichever library wants them."""
+"""Rows of a query, a sink or a state table, for whichever library wants them."""
 
 import contextlib
+import html
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -12,9 +13,12 @@ if TYPE_CHECKING:
     import pandas
     import polars
 
+_SHOWN_ROWS = 20
+_SHOWN_CHARACTERS = 200
+
 
 class Rows:
-    """Saved rows in output order, with `_version` as their first column. They are in memory."""
+    """Rows in memory. Those of a run are in output order, with `_version` as their first column."""
 
     def __init__(self, table: pa.Table) -> None:
         self._table = table
@@ -24,6 +28,15 @@ class Rows:
 
     def __repr__(self) -> str:
         return f"<{len(self):,} rows of {', '.join(self._table.column_names)}>"
+
+    def _repr_html_(self) -> str:
+        """A notebook shows the first of them as a table."""
+        shown = self._table.slice(0, _SHOWN_ROWS)
+        head = "".join(f"<th>{html.escape(name)}</th>" for name in shown.column_names)
+        rows = "".join(f"<tr>{''.join(map(_as_cell, row))}</tr>" for row in zip(*shown.columns, strict=True))
+        count = f"{len(self):,} row{'s' * (len(self) != 1)}"
+        count = f"the first {len(shown)} of {count}" if len(shown) < len(self) else count
+        return f"<table><thead><tr>{head}</tr></thead><tbody>{rows}</tbody></table><p>{count}</p>"
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """Lets DuckDB, and whatever else speaks Arrow, read them without a copy."""
@@ -61,6 +74,14 @@ class Rows:
                 for leaf in (leaf for chunk in column.chunks for leaf in _leaves(chunk)):
                     _check_for_polars(leaf)
             return polars.DataFrame(self._table)
+
+
+def _as_cell(value: pa.Scalar) -> str:
+    try:
+        text = str(value) if value.is_valid else "NULL"
+    except (ValueError, OverflowError):
+        text = f"(a {value.type} that Python cannot hold)"
+    return f"<td>{html.escape(text[:_SHOWN_CHARACTERS])}{'…' * (len(text) > _SHOWN_CHARACTERS)}</td>"
 
 
 def _cannot_hold(library: str, cause: object) -> BatonError:

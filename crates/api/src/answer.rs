@@ -36,7 +36,7 @@ pub async fn within_room(worker: &Worker, slot: Weak<Slot>, response: Response) 
         }
     }
     let (mut head, body) = response.into_parts();
-    let body = to_bytes(body, usize::MAX).await.expect("no route streams its answer");
+    let body = to_bytes(body, usize::MAX).await.expect("no read streams its answer");
     let Some(reservation) = worker.keep_answer(body.len())? else { return Ok(Response::from_parts(head, body.into())) };
     head.headers.insert(header::CONTENT_LENGTH, body.len().into());
     let transfer = reservation.begin_transfer(move || slot.upgrade().iter().for_each(|slot| slot.evict()));

@@ -6,17 +6,27 @@ use baton_types::reversible_formatter;
 
 /// The first record, with `_version` in front. Like the others, it lacks its line break.
 pub fn header(columns: &Schema) -> String {
-    columns.fields().iter().fold("_version".into(), |record, field| record + "," + &text_cell(field.name()))
+    format!("_version,{}", plain_header(columns))
+}
+
+/// The same without `_version`.
+pub fn plain_header(columns: &Schema) -> String {
+    Vec::from_iter(columns.fields().iter().map(|field| text_cell(field.name()))).join(",")
 }
 
 /// A record for each row. A NULL is an empty cell, and an empty text is `""`.
 pub fn records(version: Version, rows: &RecordBatch) -> Result<impl Iterator<Item = String>, ArrowError> {
+    Ok(plain_records(rows)?.map(move |record| format!("{version},{record}")))
+}
+
+/// The same without `_version`.
+pub fn plain_records(rows: &RecordBatch) -> Result<impl Iterator<Item = String>, ArrowError> {
     let column = |column| Ok((reversible_formatter(column)?, column.logical_nulls(), column.data_type().is_numeric()));
     let columns = rows.columns().iter().map(AsRef::as_ref).map(column).collect::<Result<Vec<_>, ArrowError>>()?;
     Ok((0..rows.num_rows()).map(move |row| {
-        let mut record = version.to_string();
-        for (values, nulls, is_numeric) in &columns {
-            record.push(',');
+        let mut record = String::new();
+        for (place, (values, nulls, is_numeric)) in columns.iter().enumerate() {
+            record.extend((place > 0).then_some(','));
             if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
                 let value = values.value(row).to_string();
                 // A spreadsheet takes `-inf` for a formula too.

@@ -69,6 +69,12 @@ fn shown_query(uri: &Uri) -> Option<String> {
 
 /// Adds what a submission's body tells. The workflow's text may quote claims, so only its digest is given.
 pub(crate) fn add_body(details: &mut Details, head: &Parts, body: &[u8]) {
+    let measure = |text: &str| format!("{} bytes, {}", text.len(), Digest::of(text.as_bytes()));
+    if route(head) == "/v1/queries"
+        && let Ok(baton_protocol::queries::Query { sql, workflow, data, .. }) = serde_json::from_slice(body)
+    {
+        (details.workflow, details.data) = (Some(measure(&(workflow + &sql))), Some(without_padding(data)));
+    }
     let new_run = match route(head) {
         "/v1/runs" => serde_json::from_slice(body).map(|it: Submit| (it.id, Some(it.workflow), Some(it.data))),
         "/v1/sweeps" => serde_json::from_slice(body).map(|it: Sweep| (it.id, Some(it.workflow), Some(it.data))),
@@ -76,7 +82,7 @@ pub(crate) fn add_body(details: &mut Details, head: &Parts, body: &[u8]) {
         _ => return,
     };
     if let Some((id, workflow, data)) = new_run.ok().filter(|_| head.method == Method::POST) {
-        details.workflow = workflow.map(|text| format!("{} bytes, {}", text.len(), Digest::of(text.as_bytes())));
+        details.workflow = workflow.as_deref().map(measure);
         (details.run, details.data) = (Some(id), data.map(without_padding));
     }
 }

@@ -34,6 +34,7 @@ use crate::{
     answer::{Answer, Refused},
     guard::{self, Caller, Gate, Guard, WithoutCatalog},
     metrics::{self, Metrics},
+    query::query,
     render::{View, render},
 };
 
@@ -90,6 +91,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/rows", get(rows))
         .route("/v1/runs/{id}/{control}", post(control))
+        .route("/v1/queries", post(query))
         .route("/v1/addresses", get(addresses))
         .route("/v1/workers", get(workers))
         .route("/v1/workers/{name}/drain", post(drain))

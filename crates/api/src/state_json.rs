@@ -29,6 +29,15 @@ pub fn row_objects(rows: &RecordBatch) -> Result<Vec<Box<RawValue>>, ArrowError>
     serde_json::from_str(&rows_json([Ok(rows.clone())])?).map_err(|error| ArrowError::JsonError(error.to_string()))
 }
 
+/// A line for each row.
+pub(crate) fn json_lines(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
+    let builder = WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(Exact));
+    let mut writer = builder.build::<_, arrow::json::writer::LineDelimited>(Vec::new());
+    writer.write(rows)?;
+    writer.finish()?;
+    Ok(writer.into_inner())
+}
+
 /// A list of objects.
 pub(crate) fn rows_json(
     batches: impl IntoIterator<Item = Result<RecordBatch, ArrowError>>,

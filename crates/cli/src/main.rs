@@ -53,6 +53,8 @@ enum Command {
     Demo(demo::Args),
     /// Write the claims tables from a seed
     Gen(generate::Args),
+    /// Answer one query about files, or about a workflow's steps
+    Sql(commands::sql::Args),
     /// Validate a workflow, and point at each error
     Check(check::Args),
     /// Show a workflow's stages and where rows cross the network; for a run, with rows, bytes and time
@@ -166,6 +168,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
     match command {
         Command::Demo(args) => block_on(demo::demo(args, format)),
         Command::Gen(args) => generate::generate(args, format),
+        Command::Sql(args) => block_on(commands::sql::sql(args, format)),
         Command::Check(args) => check::check(args, format),
         Command::Explain(args) => block_on(explain::explain(args, format)),
         Command::Run(args) => block_on(run::run(args, format)),

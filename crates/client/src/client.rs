@@ -44,7 +44,7 @@ pub struct Client {
     pub(crate) transport: Transport,
     nodes: Arc<Mutex<Nodes>>,
     pub(crate) holders: Arc<Mutex<Holders>>,
-    give_up_after: Duration,
+    pub(crate) give_up_after: Duration,
 }
 
 /// See [`Client::whoami`].
@@ -523,8 +523,15 @@ impl Client {
         body: Result<Vec<u8>, Error>,
         decode: fn(&[u8]) -> Option<T>,
     ) -> Result<T, Error> {
-        let body = doubt_clock(&self.transport, &self.nodes, address, body).await;
-        let outcome = body.and_then(|body| decode(&body).ok_or_else(|| not_a_worker(address)));
+        self.note_outcome(address, body.and_then(|body| decode(&body).ok_or_else(|| not_a_worker(address)))).await
+    }
+
+    /// Notes whether to ask that node again.
+    pub(crate) async fn note_outcome<T>(&self, address: &str, outcome: Result<T, Error>) -> Result<T, Error> {
+        let outcome = match outcome {
+            Ok(answer) => Ok(answer),
+            Err(error) => Err(doubt_clock(&self.transport, &self.nodes, address, Err(error)).await.unwrap_err()),
+        };
         match &outcome {
             Err(error) if error.is_outage() => self.nodes.lock().avoid(address),
             _ => self.nodes.lock().prefer(address),

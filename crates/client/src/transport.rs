@@ -194,6 +194,37 @@ impl Transport {
         }
     }
 
+    /// What `work` gives, unless the node leaves a probe unanswered for `time_limit` first.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        address: &str,
+        time_limit: Duration,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let watch = async {
+            loop {
+                sleep(PROBE_EVERY).await;
+                if let Err(error) = self.probe(address, time_limit).await {
+                    return Error::Unreachable(error.to_string());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = watch => Err(error),
+        }
+    }
+
+    /// An answer whose body has yet to be read, unless it is a refusal.
+    pub(crate) async fn open(&self, address: &str, request: &Request) -> Result<Response, Error> {
+        let response = self.begin(address, request, true).await?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        read(address, response, || ()).await.and(Err(not_a_worker(address)))
+    }
+
     /// With `settles_cluster`, a success says which cluster is meant. A probe's does not, as any worker may win that race.
     async fn exchange(
         &self,
@@ -202,13 +233,17 @@ impl Transport {
         settles_cluster: bool,
         on_bytes: impl Fn(),
     ) -> Result<Vec<u8>, Error> {
+        read(address, self.begin(address, request, settles_cluster).await?, on_bytes).await
+    }
+
+    async fn begin(&self, address: &str, request: &Request, settles_cluster: bool) -> Result<Response, Error> {
         let mut builder = self.http.request(request.method.clone(), request.url(self.scheme, address)?);
         if let Some(json) = &request.json {
             builder = builder.json(json);
         } else if let Some(body) = &request.body {
             builder = builder.body(body.clone());
         }
-        let mut response = builder.send().await.map_err(|error| broken(address, &error))?;
+        let response = builder.send().await.map_err(|error| broken(address, &error))?;
         if let Some(version) = response.headers().get(API_HEADER).filter(|version| *version != API_VERSION) {
             return Err(Error::Unreachable(format!(
                 "{address} has version {} of Baton's API, and this command version {API_VERSION}; install the \
@@ -217,21 +252,7 @@ impl Transport {
             )));
         }
         self.check_cluster(address, &response, settles_cluster)?;
-        let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
-        while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
-            body.extend_from_slice(&chunk);
-            on_bytes();
-        }
-        if response.status().is_success() {
-            return Ok(body);
-        }
-        Err(match serde_json::from_slice(&body) {
-            Ok(Refusal::Unauthenticated(cause)) if response.headers().contains_key(CLOCK_HEADER) => {
-                Refusal::Untimely(cause).into()
-            }
-            Ok(refusal) => Error::Refused(refusal),
-            Err(_) => not_a_worker(address),
-        })
+        Ok(response)
     }
 
     fn check_cluster(&self, address: &str, response: &Response, settles_cluster: bool) -> Result<(), Error> {
@@ -253,6 +274,25 @@ impl Transport {
     }
 }
 
+/// The body of an answer, or else its refusal.
+async fn read(address: &str, mut response: Response, on_bytes: impl Fn()) -> Result<Vec<u8>, Error> {
+    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(1 << 28) as usize);
+    while let Some(chunk) = response.chunk().await.map_err(|error| broken(address, &error))? {
+        body.extend_from_slice(&chunk);
+        on_bytes();
+    }
+    if response.status().is_success() {
+        return Ok(body);
+    }
+    Err(match serde_json::from_slice(&body) {
+        Ok(Refusal::Unauthenticated(cause)) if response.headers().contains_key(CLOCK_HEADER) => {
+            Refusal::Untimely(cause).into()
+        }
+        Ok(refusal) => Error::Refused(refusal),
+        Err(_) => not_a_worker(address),
+    })
+}
+
 /// The error for an answer that makes no sense.
 pub(crate) fn not_a_worker(address: &str) -> Error {
     Error::Unreachable(format!("what answers at {address} is not a worker of this version of Baton; check --cluster"))
@@ -262,7 +302,7 @@ pub(crate) fn silent(address: &str, quiet: Duration) -> Error {
     Error::Unreachable(format!("{address} did not answer for {:.1} s", quiet.as_secs_f64()))
 }
 
-fn broken(address: &str, error: &reqwest::Error) -> Error {
+pub(crate) fn broken(address: &str, error: &reqwest::Error) -> Error {
     if let Some(why) = baton_security::explain(error) {
         return Error::Unreachable(format!("{address} is not trusted, as {why} (BATON_CA names the authority)"));
     }

@@ -42,6 +42,8 @@ pub(crate) struct Part {
     pub selection: Selection,
     /// What its path is relative to, if that is not the run's data root. A catalog says where its tables are.
     pub root: Option<std::sync::Arc<str>>,
+    /// No more rows than these are read of it. Only a query has such files.
+    pub first_rows: Option<u64>,
 }
 
 /// What a run reads of a file, once its input has been [pruned](crate::prune).
@@ -131,6 +133,11 @@ impl File {
     /// What its path is relative to, in a run with this data `root`.
     pub fn root_or<'a>(&'a self, root: &'a str) -> &'a str {
         self.part.root.as_deref().unwrap_or(root)
+    }
+
+    /// Has it read below this `root` in any run, unless it has one of its own.
+    pub fn keep_below(&mut self, root: &std::sync::Arc<str>) {
+        self.part.root.get_or_insert_with(|| root.clone());
     }
 
     pub(crate) fn is_captured(&self) -> bool {

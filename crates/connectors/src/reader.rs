@@ -129,9 +129,11 @@ impl Reader {
 
     fn advance(&mut self) -> Result<Option<RecordBatch>> {
         loop {
-            if let (Some(decoder), Some((_, rows))) = (&mut self.current, &mut self.begun)
+            if let (Some(decoder), Some((piece, rows))) = (&mut self.current, &mut self.begun)
+                && let left @ 1.. = piece.file.part.first_rows.map_or(usize::MAX, |first| first as usize - *rows)
                 && let Some(batch) = decoder.next_batch()?
             {
+                let batch = if left < batch.num_rows() { batch.slice(0, left) } else { batch };
                 let repeated = self.repeated_rows.min(batch.num_rows());
                 (*rows, self.repeated_rows) = (*rows + batch.num_rows(), self.repeated_rows - repeated);
                 match batch.num_rows() - repeated {

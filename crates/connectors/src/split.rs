@@ -84,7 +84,7 @@ impl Piece {
         let units =
             row_groups(&self.file).map_or(bytes, |all| scale(all, bytes + 1, self.file.read_bytes()).min(bytes));
         let middle = self.start.midpoint(self.end);
-        (units >= 2 && !matches!(self.file.layout, Layout::Records { .. }))
+        (units >= 2 && self.file.part.first_rows.is_none() && !matches!(self.file.layout, Layout::Records { .. }))
             .then(|| [Self { end: middle, ..self.clone() }, Self { start: middle, ..self.clone() }])
     }
 }
@@ -174,7 +174,7 @@ fn piece_count(file: &File, target_bytes: u64) -> u64 {
 }
 
 fn pieces_of(file: &File, most: u64) -> Vec<Piece> {
-    let bytes = file.read_bytes();
+    let (bytes, most) = (file.read_bytes(), if file.part.first_rows.is_some() { 1 } else { most });
     let evenly = (0..most).map(|part| scale(bytes, part, most));
     let (mut starts, layout): (Vec<u64>, _) = match &file.layout {
         Layout::Records { cuts } => {

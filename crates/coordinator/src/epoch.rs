@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Rank,
+    Fence, Rank,
     checkpoint::Head,
     copies::Member,
     reasons::{Code, Reason},
@@ -21,7 +21,7 @@ use futures::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    consider,
+    CoordinatorService, consider,
     given::lacks_file,
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
@@ -134,44 +134,17 @@ impl Coordinating<'_> {
             return Err(Outcome::Done);
         }
 
-        let fallback = record.replans.fallback();
-        let sizing = sharding::sizing_of_run(service, &record, fallback, self.worker_group);
-        let layout = sharding::layout_of_run(&record, fallback);
-        let is_piecemeal = fallback == Some(Fallback::Piecemeal);
-        let is_tight = is_piecemeal || sharding::is_tight(service, submission, &layout, self.worker_group);
+        let (fence, backlog) = (self.lease.fence, self.lease.reservation.outlook().backlog);
+        let identity = Identity { fence, coordinator: self.rank, crash_scope: self.crash_scope.clone(), backlog };
         let start = Start {
-            run: record.run.clone(),
-            crash_scope: self.crash_scope.clone(),
-            epoch: record.epoch,
-            fence: self.lease.fence,
-            worker_group: self.worker_group.to_vec(),
-            coordinator: self.rank,
-            definition: submission.definition.clone(),
-            copies: submission.inputs.iter().map(|input| input.copy()).collect(),
-            copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
-            demand: submission.demand.clone(),
-            backlog: self.lease.reservation.outlook().backlog,
-            sizing,
             revision: if is_newest { replan::revision(&record) } else { Default::default() },
-            is_tight,
-            may_be_slow: record.may_be_slow,
-            is_frugal: fallback.is_some(),
-            is_piecemeal,
-            may_estimate: !blocklist.has_overestimated,
-            capacities: layout.capacities(&record.workers),
-            parts_each: if is_tight {
-                usize::MAX
-            } else {
-                sharding::parts_each(service, submission, self.worker_group)
-            },
-            owners: layout.owners(&record.workers),
-            tuning: service.tuning.within(service.executors.memory.budget_bytes),
-            may_restore: !blocklist.has_damaged_cache,
             first: head.version + 1,
             new_tables: head.new_tables.clone(),
+            ..start_of(service, &record, submission, self.worker_group, blocklist, identity)
         };
         let began = Instant::now();
-        let (executor, holdings) = self.start_worker_group(start).await?;
+        let started = start_worker_group(service, start, &self.loop_end).await;
+        let (executor, holdings) = started.map_err(|(reporter, cause)| Outcome::RetryableFailure(reporter, cause))?;
         let start_time = began.elapsed();
         let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
         let work =
@@ -252,23 +225,6 @@ impl Coordinating<'_> {
         let replacements = Replacements::load(store, record, &amendments, head.version).await.map_err(explain)?;
         let submission = service.submission_at(record, head.version + 1).await?;
         Ok(Beginning { head, replay, replacements, submission })
-    }
-
-    /// No frame may be sent until every worker is ready to receive it.
-    async fn start_worker_group(&self, start: Start) -> Result<(Arc<Executor>, Vec<Holdings>), Outcome> {
-        let service = &self.lease.service;
-        let request = Request::Start(Box::new(start.clone()));
-        let start_other = |other| fan_out::start(&service.fleet, self.worker_group, self.rank, other, &request);
-        let others: Vec<_> = self.called().into_iter().map(start_other).collect();
-        let (joined, executor) =
-            join(try_join_all(others), Executor::join(&service.executors, start, Some(self.loop_end.clone()))).await;
-        let executor = executor.map_err(|cause| Outcome::RetryableFailure(self.rank, cause.into()))?;
-        let joined =
-            joined.map_err(|(reporter, retryable_failure)| Outcome::RetryableFailure(reporter, retryable_failure))?;
-        let mut holdings = BTreeMap::from_iter(joined.into_iter().flatten());
-        holdings.insert(self.rank, executor.holdings());
-        assert!(holdings.keys().copied().eq(0..self.worker_group.len()), "the hubs answer for the whole worker group");
-        Ok((executor, holdings.into_values().collect()))
     }
 
     fn called(&self) -> Vec<Rank> {
@@ -408,4 +364,75 @@ impl Coordinating<'_> {
             }
         }
     }
+}
+
+/// What tells an epoch from the others of its run.
+pub(crate) struct Identity {
+    pub fence: Fence,
+    pub coordinator: Rank,
+    pub crash_scope: CrashScope,
+    pub backlog: Duration,
+}
+
+/// That of the record's epoch, if it begins with version 1 and the run's first plan.
+pub(crate) fn start_of(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    submission: &Submission,
+    worker_group: &[Member],
+    blocklist: &Blocklist,
+    Identity { fence, coordinator, crash_scope, backlog }: Identity,
+) -> Start {
+    let fallback = record.replans.fallback();
+    let sizing = sharding::sizing_of_run(service, record, fallback, worker_group);
+    let layout = sharding::layout_of_run(record, fallback);
+    let is_piecemeal = fallback == Some(Fallback::Piecemeal);
+    let is_tight = is_piecemeal || sharding::is_tight(service, submission, &layout, worker_group);
+    Start {
+        run: record.run.clone(),
+        crash_scope,
+        epoch: record.epoch,
+        fence,
+        worker_group: worker_group.to_vec(),
+        coordinator,
+        definition: submission.definition.clone(),
+        copies: submission.inputs.iter().map(|input| input.copy()).collect(),
+        copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
+        demand: submission.demand.clone(),
+        backlog,
+        sizing,
+        revision: Default::default(),
+        is_tight,
+        may_be_slow: record.may_be_slow,
+        is_frugal: fallback.is_some(),
+        is_piecemeal,
+        may_estimate: !blocklist.has_overestimated,
+        capacities: layout.capacities(&record.workers),
+        parts_each: if is_tight { usize::MAX } else { sharding::parts_each(service, submission, worker_group) },
+        owners: layout.owners(&record.workers),
+        tuning: service.tuning.within(service.executors.memory.budget_bytes),
+        may_restore: !blocklist.has_damaged_cache,
+        first: 1,
+        new_tables: Default::default(),
+    }
+}
+
+/// No frame may be sent until every worker is ready to receive it. A failure comes with its reporter.
+pub(crate) async fn start_worker_group(
+    service: &CoordinatorService,
+    start: Start,
+    loop_end: &Arc<LoopEnd>,
+) -> Result<(Arc<Executor>, Vec<Holdings>), (Rank, RetryableFailure)> {
+    let (worker_group, rank) = (start.worker_group.clone(), start.coordinator);
+    let request = Request::Start(Box::new(start.clone()));
+    let start_other = |other| fan_out::start(&service.fleet, &worker_group, rank, other, &request);
+    let called = fan_out::called_by_coordinator(&service.tuning, worker_group.len(), rank);
+    let others: Vec<_> = called.into_iter().map(start_other).collect();
+    let (joined, executor) =
+        join(try_join_all(others), Executor::join(&service.executors, start, Some(loop_end.clone()))).await;
+    let executor = executor.map_err(|cause| (rank, cause.into()))?;
+    let mut holdings = BTreeMap::from_iter(joined?.into_iter().flatten());
+    holdings.insert(rank, executor.holdings());
+    assert!(holdings.keys().copied().eq(0..worker_group.len()), "the hubs answer for the whole worker group");
+    Ok((executor, holdings.into_values().collect()))
 }

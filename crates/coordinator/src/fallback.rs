@@ -9,13 +9,14 @@ use baton_host::Turn;
 use baton_plan::{Operator, Pipe, Plan, Replan, Route, Stage};
 use baton_protocol::{
     copies::Member,
+    record::RunRecord,
     replans::{Fallback, Lack, Replans},
 };
 use baton_runtime::RetryableFailure;
 use baton_sandbox::Account;
 use baton_submission::Submission;
 
-use crate::{lease::Lease, sharding};
+use crate::{CoordinatorService, lease::Lease, sharding};
 
 /// If `failure` would pause the run and a plainer plan is left, has the record name that plan. Gives the failure that the
 /// coordinator is to act on.
@@ -25,16 +26,32 @@ pub(crate) async fn try_plainer_plan(
     worker_group: &[Member],
     failure: RetryableFailure,
 ) -> RetryableFailure {
-    let (service, record) = (&lease.service, lease.record());
+    let record = lease.record();
+    let (replans, failure) = plainer_plan(&lease.service, &record, submission, worker_group, failure).await;
+    if replans != record.replans {
+        let _ = lease.write(|record| record.replans = replans.clone()).await;
+    }
+    failure
+}
+
+/// Decides that for a run with this `record`, and gives what that is to say of its plans.
+pub(crate) async fn plainer_plan(
+    service: &CoordinatorService,
+    record: &RunRecord,
+    submission: &Submission,
+    worker_group: &[Member],
+    failure: RetryableFailure,
+) -> (Replans, RetryableFailure) {
+    let mut replans = record.replans.clone();
     let lack = match &failure {
         // Such a run first goes back to the plan that it began with.
-        RetryableFailure::NoRoom(_) if record.replans.revision().is_some() => return failure,
+        RetryableFailure::NoRoom(_) if record.replans.revision().is_some() => return (replans, failure),
         RetryableFailure::NoRoom(cause) => Lack::Room(cause.as_str().into()),
         RetryableFailure::Halted(cause) => Lack::Halted(cause.as_str().into()),
-        _ => return failure,
+        _ => return (replans, failure),
     };
     let plan = async |fallback| {
-        let sizing = sharding::sizing_of_run(service, &record, fallback, worker_group);
+        let sizing = sharding::sizing_of_run(service, record, fallback, worker_group);
         let (turn, first) = (Turn::brief(&record.facts.owner, &record.run.id), Replan::default());
         let account = Account::open();
         service
@@ -65,15 +82,14 @@ pub(crate) async fn try_plainer_plan(
     for fallback in [Fallback::Frugal, Fallback::AsWritten, Fallback::NoRules, Fallback::Sharded, Fallback::Piecemeal] {
         if Some(fallback) > present && is_worth_trying(fallback).await {
             tracing::info!(run = record.run.id, ?fallback, "the run goes on with a plainer plan");
-            let after = record.saved_version();
-            let _ = lease.write(|record| record.replans.fall_back(fallback, lease.epoch, after, lack.clone())).await;
-            return RetryableFailure::Regroup;
+            replans.fall_back(fallback, record.epoch, record.saved_version(), lack);
+            return (replans, RetryableFailure::Regroup);
         }
     }
     if record.replans.has_kept_fallback() && lacks_room {
         // The optimized plan has lacked only time, and may fit.
-        let _ = lease.write(|record| record.replans.end_fallback()).await;
-        return RetryableFailure::Regroup;
+        replans.end_fallback();
+        return (replans, RetryableFailure::Regroup);
     }
     let lack = record.replans.lack_after(lack, record.saved_version());
     let resumes_as_written = matches!(lack, Lack::Halted(_))
@@ -82,11 +98,11 @@ pub(crate) async fn try_plainer_plan(
             .is_some_and(|(written, moved)| may_do_better(&written, &moved));
     if present.is_some() {
         let change = if resumes_as_written { Replans::keep_fallback } else { Replans::end_fallback };
-        let _ = lease.write(|record| change(&mut record.replans)).await;
+        change(&mut replans);
     }
     match lack {
-        Lack::Room(cause) => RetryableFailure::NoRoom(cause.to_string()),
-        Lack::Halted(cause) => RetryableFailure::Halted(cause.to_string()),
+        Lack::Room(cause) => (replans, RetryableFailure::NoRoom(cause.to_string())),
+        Lack::Halted(cause) => (replans, RetryableFailure::Halted(cause.to_string())),
     }
 }
 

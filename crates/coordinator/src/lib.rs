@@ -19,6 +19,7 @@
 //! | `quarantine`, `probation` | runs that crash workers |
 //! | `hindrances`, `obstacles` | why an epoch that has not failed yet stands still, and whether other workers could save it |
 //! | `progress` | what a run has left to do, for its rank and its expected end |
+//! | `query` | the epochs of a query, which has no record and saves nothing |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
 mod batch_log;
@@ -44,6 +45,7 @@ mod preparation;
 mod probation;
 mod progress;
 mod quarantine;
+mod query;
 mod readings;
 mod reconciler;
 mod refresh;
@@ -83,6 +85,7 @@ pub use crate::{
     given::{amended_back_edge, amendments_of, first_checkpoint, given_files},
     offer::Offer,
     quarantine::UnreportedCrash,
+    query::Answering,
     readings::Readings,
     refresh::{inherited_refreshes, refreshes_from},
     replay::{checkpoint_of, load_head},

@@ -164,6 +164,11 @@ impl LoopEnd {
         .0
     }
 
+    /// Waits for a read that has failed, and gives it with its reporter.
+    pub(crate) async fn first_doubt(&self) -> (Rank, Doubt) {
+        self.doubts.wait(|doubts| doubts.values().next().cloned()).await
+    }
+
     /// Turns each failed read into the run's error or a retryable failure, as the other workers' tries at it show.
     async fn settle_doubts(&self, executor: &Executor, lease: &Lease, submission: &Submission) -> Infallible {
         loop {

@@ -6,6 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submit`, `capture`, `refresh` | accepting a run; reading its inputs that are not files; fixing inputs anew |
+//! | `query` | answering a query |
 //! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
 //! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
@@ -33,6 +34,7 @@ mod outline;
 mod pages;
 mod progress_marks;
 mod provenance;
+mod query;
 mod readers;
 mod refresh;
 mod request;

@@ -44,6 +44,11 @@ impl Worker {
         Self { request: Some(Arc::new(request)), ..self.clone() }
     }
 
+    /// The same worker and caller, for an answer that is sent after its handler has returned.
+    pub fn beyond_request(&self) -> Self {
+        self.for_request(self.request.as_ref().map_or("", |request| &request.caller), Arc::default())
+    }
+
     /// What the request's memory is charged to.
     pub fn account(&self) -> Arc<Account> {
         self.request.as_ref().map_or_else(Account::open, |request| request.account.clone())

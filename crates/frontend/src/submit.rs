@@ -85,9 +85,20 @@ impl Worker {
         entry: &Entry,
         request: &Submit,
         quote: Quote,
-        (submission, summary, sources): (&Submission, Summary, Sources),
+        checked: (&Submission, Summary, Sources),
     ) -> Result<RunRecord, Refusal> {
-        let (parts, id) = (&self.parts, &request.id);
+        let mut record = RunRecord::new(request.id.clone(), self.facts(request, checked).await?, entry.record.as_ref());
+        record.note_command(quote.command);
+        self.check_access(&record).await?;
+        Ok(record)
+    }
+
+    pub(crate) async fn facts(
+        &self,
+        request: &Submit,
+        (submission, summary, sources): (&Submission, Summary, Sources),
+    ) -> Result<Facts, Refusal> {
+        let parts = &self.parts;
         let facts = Facts {
             edition: baton_protocol::edition::EDITION,
             name: summary.name.as_str().into(),
@@ -109,10 +120,7 @@ impl Worker {
             .destinations
             .iter()
             .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
-        let mut record = RunRecord::new(id.clone(), facts, entry.record.as_ref());
-        record.note_command(quote.command);
-        self.check_access(&record).await?;
-        Ok(record)
+        Ok(facts)
     }
 
     /// See [`Submission::copy_small_inputs`].

@@ -25,7 +25,10 @@ impl SinkOrder {
         let others = (0..sink.schema.fields().len()).filter(|column| !sink.order_by.contains(column));
         let columns = sink.order_by.iter().copied().chain(others);
         let floats = columns.clone().filter(|&column| has_floats(sink.schema.field(column).data_type()));
-        let by_value = columns.map(|column| (column, Direction::ASCENDING));
+        let written = sink.answer.iter().flat_map(|answer| &answer.directions);
+        let written =
+            written.map(|&(descending, nulls_first)| Direction { descending, nulls_first, splits_zeros: false });
+        let by_value = columns.zip(written.chain(std::iter::repeat(Direction::ASCENDING)));
         Self { keys: by_value.chain(floats.map(|column| (column, Direction::BY_BITS))).collect(), kernels }
     }
 

@@ -123,6 +123,17 @@ pub struct Sink {
     pub order_by: Vec<usize>,
     /// Whether a text with U+0000 is an error, as the sink goes to a database that cannot hold one.
     pub refuses_nul: bool,
+    /// Set if its rows answer a query, and are not saved.
+    pub answer: Option<Answer>,
+}
+
+/// What a query asks of its [`Sink`].
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// How many of the columns it selects. Any others only order the rows.
+    pub columns: usize,
+    /// For each of [`Sink::order_by`]: whether the greatest comes first, and whether NULLs do. With none, any order will do.
+    pub directions: Vec<(bool, bool)>,
 }
 
 /// One operator.

@@ -42,6 +42,7 @@ pub mod params;
 pub mod partial_partitions;
 pub mod pause;
 pub mod provenance;
+pub mod queries;
 pub mod quota;
 pub mod ranges;
 pub mod real_places;

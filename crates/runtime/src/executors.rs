@@ -204,6 +204,7 @@ impl Executors {
             Request::AgreesOnPlan { fence, plan: digest } => {
                 self.get(fence).is_none_or(|executor| executor.plan_digest() == digest).then_some(Reply::Yes)?
             }
+            Request::Answer { fence, piece } => Reply::Answer(self.get(fence)?.piece_of_answer(piece).await),
             Request::Survey(survey) => Reply::Reading(self.survey(survey).await.map(Box::new)),
             Request::HeldByOthers { tag: run } => Reply::Bytes(self.held_by_others(run)),
             Request::CanSpill => {

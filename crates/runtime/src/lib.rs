@@ -39,8 +39,8 @@ pub use crate::{
     isolation::{CrashScope, Permit},
     memory::{CacheBudgets, CacheMetrics, Memory, SplitKey, is_resumable, is_split_wise},
     message::{
-        Body, Effort, Fault, Forecast, Hindrance, Holding, Holdings, Message, Movable, Open, Piece, Reply, Request,
-        RetryableFailure, Start, Supply, Waves, Work,
+        Body, Effort, Fault, Forecast, Held, Hindrance, Holding, Holdings, Message, Movable, Open, Piece, Reply,
+        Request, RetryableFailure, Start, Supply, Waves, Work,
     },
     meter::{Reading, Survey, explain},
 };

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::{
     admission_queue::AdmissionQueue,
     client::{add_places, foresee, places, time_limit, withdraw},
-    reservation::{Reservation, queue_up},
+    reservation::{Reservation, admit_unrecorded, queue_up},
 };
 
 /// A call to the scheduler.

@@ -65,6 +65,20 @@ pub async fn queue_up(
     }
 }
 
+/// Waits for the turn of a query, whose `record` is in no catalog. It leaves the queue by no longer applying.
+pub async fn admit_unrecorded(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand) -> (Placement, Reservation) {
+    let arrived = Instant::now();
+    loop {
+        let standing = Standing::Waiting(arrived.elapsed());
+        match apply(fleet, application(fleet, record, record.epoch + 1, demand, standing)).await {
+            Some(Verdict::Go { placement, .. }) => {
+                return (placement.clone(), Reservation::keep(fleet, record, demand, placement));
+            }
+            _ => sleep(RETRY_GAP).await,
+        }
+    }
+}
+
 /// A coordinator's hold on its run's reservation, which is given back when this is dropped.
 pub struct Reservation(Arc<Shared<Lease>>);
 

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::Sections;
 pub use crate::{
     compile::unseen_rules,
-    file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS, additions_to_input},
+    file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS, Question, additions_to_input},
     params::with_settings,
     predicate::Predicates,
     query::{FunctionText, scalar_function},
@@ -48,6 +48,8 @@ pub struct InputPath {
     pub name: String,
     /// Its path and options.
     pub spec: InputSpec,
+    /// What its path is relative to, if that is not the data root. Only a query has such inputs.
+    pub root: Option<String>,
     /// Whether the path has `{iteration}`, or it is a topic.
     pub is_stream: bool,
     /// After how many iterations it is fixed anew.
@@ -117,6 +119,15 @@ impl Workflow {
         let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
         let least_bytes = if sections.functions.is_empty() { 0 } else { query::EXPANDED_BYTES };
         Ok(Self { sections, bytes: text.len().max(least_bytes) })
+    }
+
+    /// The workflow whose only sink has the rows of the `question`. That may read the tables of the workflow with this `text`, if
+    /// there is one, as they are in iteration 1. Its lines count on from those of the text.
+    pub fn answering(text: &str, params: &Params, question: &Question) -> Result<Self, Vec<Diagnostic>> {
+        let mut workflow = Self::parse(if text.trim().is_empty() { "{}" } else { text })?.with_params(params);
+        workflow.bytes += question.sql.len();
+        query::with_stack_for(workflow.bytes, || workflow.sections.answer(question, text.lines().count() + 1))?;
+        Ok(workflow)
     }
 
     /// Its parameters, with their defaults.

@@ -122,7 +122,7 @@ impl Basis<'_> {
     /// Like [`Self::finish`], it names every field, so that a new one is not forgotten.
     pub(crate) fn shape(&self, derived: &mut Definition) {
         // See `settings` and `surveyed`. The request has the workflow and the data root.
-        let Definition { kept_types, queries, edition: _, params: _, inputs: _, workflow: _, data: _ } =
+        let Definition { kept_types, queries, question: _, edition: _, params: _, inputs: _, workflow: _, data: _ } =
             &self.parent.definition;
         derived.kept_types = self.kept_types.as_ref().unwrap_or(kept_types).clone();
         derived.queries = self.queries.as_ref().or(queries.as_ref()).cloned();

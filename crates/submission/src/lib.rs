@@ -6,6 +6,7 @@
 //! | file | what it holds |
 //! | --- | --- |
 //! | `submission` | a checked workflow with its pinned inputs |
+//! | `query` | the same for a query |
 //! | `derive`, `topics`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
 //! | `described` | a run of an earlier release, mended so that it can be explained |
 //! | `cache` | the submissions that this worker has used lately |
@@ -32,6 +33,7 @@ mod objections;
 mod outline;
 mod pinning;
 mod plans;
+mod query;
 mod reach;
 mod recent;
 mod refresh;
@@ -45,7 +47,7 @@ mod tuning;
 mod used_columns;
 
 pub use baton_protocol::edition::EDITION;
-pub use baton_sql::{InputPath, ONLY_STARTS, type_name};
+pub use baton_sql::{InputPath, ONLY_STARTS, Question, type_name};
 
 pub use crate::{
     cache::Submissions,

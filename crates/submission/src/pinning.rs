@@ -36,6 +36,7 @@ pub(crate) async fn survey(
 ) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
     let mut surveys = Vec::new();
     for (position, input) in paths.iter().enumerate() {
+        let root = root_of(root, input);
         surveys.push(if let Some(surveyed) = inherited(position) {
             ready(Ok(surveyed)).left_future()
         } else if input.spec.is_captured() {
@@ -58,7 +59,7 @@ pub(crate) async fn survey(
             cleared.add(&paths[snapshots.len()], snapshot)?;
             let at = snapshots.len();
             if snapshot.table.is_some() && paths[at].spec.service.is_none() && inherited(at).is_none() {
-                cleared.add_log(root, &paths[at]).await?;
+                cleared.add_log(root_of(root, &paths[at]), &paths[at]).await?;
             }
             room.take(&paths[at], snapshot)?;
             scopes.push((scope.clone(), *origin));
@@ -66,6 +67,11 @@ pub(crate) async fn survey(
         snapshots.push(surveyed.map(|(snapshot, ..)| snapshot));
     }
     Ok((snapshots, scopes))
+}
+
+/// The root that the input's path is relative to, in a submission with this data `root`.
+pub(crate) fn root_of<'a>(root: DataRoot<'a>, input: &'a InputPath) -> DataRoot<'a> {
+    DataRoot { name: input.root.as_deref().unwrap_or(root.name), ..root }
 }
 
 /// The second step, for a workflow with these inputs.
@@ -101,7 +107,7 @@ impl Pinning<'_> {
             // Another machine may survey it anew, and must prune it by the types that the filter was made for.
             let kept = self.earlier[position].map(|_| snapshot.partition_types(&spec)).unwrap_or_default();
             spec.columns.extend(kept);
-            let pin = pin_input(self.root, spec, unread, (snapshot, scope, origin));
+            let pin = pin_input(root_of(self.root, path), spec, unread, (snapshot, scope, origin));
             let follow =
                 move |(pinned, scope): (Snapshot, _)| (pinned.following(self.earlier[position], &path.spec), scope);
             pins.push(
@@ -115,6 +121,11 @@ impl Pinning<'_> {
             // It may have been surveyed anew.
             let accepted = self.earlier[position].map(|_| snapshot.accepted_columns()).or(snapshot.noted_columns());
             (*snapshot, input.scope) = pin?;
+            if let Some(root) = self.paths[position].root.as_deref().map(Into::into) {
+                let mut files = take(&mut snapshot.files);
+                files.iter_mut().for_each(|file| file.keep_below(&root));
+                *snapshot = snapshot.clone().with_files(files);
+            }
             accepted.iter().for_each(|names| snapshot.accept_columns(names));
             cleared.add(&self.paths[position], snapshot)?;
             room.take(&self.paths[position], snapshot)?;
@@ -154,7 +165,7 @@ fn filtered(paths: &[InputPath], position: usize, summary: &Summary) -> InputSpe
     InputSpec { filter: summary.filters[position].clone(), ..paths[position].spec.clone() }
 }
 
-fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) -> Refusal {
+pub(crate) fn refusal(input: &InputPath, error: &InputError, origin: Origin, data: &str) -> Refusal {
     match error {
         InputError::Io { transient: true, .. } => Refusal::Unavailable(error.to_string()),
         _ if origin == Origin::Inherited && !baton_connectors::is_bucket(data) => Refusal::Invalid(format!(
@@ -179,10 +190,11 @@ fn uncaptured(InputPath { name, line, column, .. }: &InputPath, refusal: Refusal
 }
 
 pub(crate) fn diagnostic(
-    InputPath { name, line, column, spec, .. }: &InputPath,
+    InputPath { name, line, column, spec, root, .. }: &InputPath,
     error: &InputError,
     data: &str,
 ) -> Diagnostic {
+    let data = root.as_deref().unwrap_or(data);
     let (noun, wanted) = match spec.is_model {
         true => ("model", "the file of a LightGBM or XGBoost model"),
         false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),

@@ -139,11 +139,22 @@ impl Plans {
 
     /// The workflow's inputs and parameters, as a sandbox has parsed them.
     pub(crate) async fn needs(&self, turn: Turn, workflow: &str) -> Result<Needs, Refusal> {
+        self.needs_of(turn, workflow, None).await
+    }
+
+    /// The same, or else those of a `question` about it.
+    pub(crate) async fn needs_of(
+        &self,
+        turn: Turn,
+        workflow: &str,
+        question: Option<&baton_sql::Question>,
+    ) -> Result<Needs, Refusal> {
         let parse = || {
-            let workflow = workflow.to_owned();
-            self.dry_runs.run(turn, move || dry_run::needs(workflow))
+            let (workflow, question) = (workflow.to_owned(), question.cloned());
+            self.dry_runs.run(turn, move || dry_run::needs(workflow, question))
         };
-        let key = (workflow.len() <= MAX_WORKFLOW_BYTES).then(|| Digest::of(workflow.as_bytes()));
+        let key = (workflow.len() <= MAX_WORKFLOW_BYTES).then(|| baton_protocol::codec::encode(&(workflow, question)));
+        let key = key.map(|texts| Digest::of(&texts));
         self.needs.get(key).get_or_try_init(parse).await.cloned()
     }
 

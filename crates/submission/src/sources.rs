@@ -63,6 +63,14 @@ impl Cleared {
         Ok(Self { clearance: clearance.clone(), sources })
     }
 
+    /// The same for the inputs of a query, which may have roots of their own.
+    pub fn by_each_name(clearance: &Clearance, data: &str, inputs: &[InputPath]) -> Result<Self, Refusal> {
+        for input in inputs {
+            Self::by_names(clearance, input.root.as_deref().unwrap_or(data), std::slice::from_ref(input))?;
+        }
+        Ok(Self { clearance: clearance.clone(), sources: Sources::default() })
+    }
+
     /// The same for a table whose place only its catalog knows. The inner error is the input's own.
     pub async fn locate(&mut self, root: DataRoot<'_>, input: &InputPath) -> Result<Result<(), InputError>, Refusal> {
         let Some(Service::Iceberg(table)) = input.spec.service.clone() else { return Ok(Ok(())) };

@@ -39,7 +39,7 @@ pub fn check(
     settings: &Params,
     look_at: impl Fn(&InputSpec) -> Result<Snapshot, InputError>,
 ) -> Result<Arc<Graph>, Refusal> {
-    let needs = dry_run::needs(workflow.into())?;
+    let needs = dry_run::needs(workflow.into(), None)?;
     let (params, paths) = (needs.params(settings)?, needs.paths);
     let surveys = paths.iter().map(|input| look_at(&input.spec)).collect();
     let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
@@ -69,6 +69,9 @@ pub struct Definition {
     /// For a scratch run: the queries whose rows take the place of the sinks. See [`Workflow::asking`].
     #[serde(default)]
     pub queries: Option<Vec<String>>,
+    /// For a query, which is never stored. See [`Workflow::answering`].
+    #[serde(default)]
+    pub question: Option<baton_sql::Question>,
 }
 
 /// An input's files: all of them, or those of a stream's first batch.
@@ -211,7 +214,7 @@ impl Definition {
     }
 
     /// Keeps only those ranges that plans need.
-    fn drop_values(&mut self, summary: &Summary) {
+    pub(crate) fn drop_values(&mut self, summary: &Summary) {
         self.inputs.iter_mut().zip(&summary.ranges).for_each(|(input, ranges)| input.ranges = ranges.clone());
         self.inputs.iter_mut().for_each(Snapshot::forget_cells);
     }
@@ -235,7 +238,7 @@ impl Definition {
 
     /// The length of the workflow's text.
     pub fn workflow_bytes(&self) -> usize {
-        self.workflow.len()
+        self.workflow.len() + self.question.as_ref().map_or(0, |question| question.sql.len())
     }
 
     /// Only for a workflow that was accepted. If this release can no longer parse it, the inputs are numbered.
@@ -258,6 +261,9 @@ impl Definition {
 
     /// Its YAML, with no query read yet. Only for a workflow that was accepted.
     pub fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
+        if let Some(question) = &self.question {
+            return Workflow::answering(&self.workflow, &self.params, question);
+        }
         let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);
         let workflow = workflow.with_kept_types(self.kept_types.schemas());
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })

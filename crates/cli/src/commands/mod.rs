@@ -18,6 +18,7 @@ pub mod preview;
 pub mod provenance;
 pub mod results;
 pub mod run;
+pub mod sql;
 pub mod state;
 pub mod status;
 pub mod submit;

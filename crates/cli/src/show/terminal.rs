@@ -29,6 +29,11 @@ impl Lines {
         self
     }
 
+    /// Such as a table without its heading.
+    pub fn without_first(self) -> Self {
+        self.0.into_iter().skip(1).collect()
+    }
+
     /// Tabs stay, as a workflow's own line may have them.
     pub(super) fn escaped(&self) -> String {
         let safe = |line: &String| Vec::from_iter(cut(line, MAX_LINE_BYTES).split('\t').map(escape)).join("\t") + "\n";

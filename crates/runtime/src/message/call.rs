@@ -78,6 +78,8 @@ pub enum Request {
     File { fence: Fence, name: FileName },
     /// Gets [`Reply::Yes`] unless the worker has made a plan with another digest for this epoch.
     AgreesOnPlan { fence: Fence, plan: Digest },
+    /// A piece that the worker [holds](super::Held) of the answer to a query. Gets [`Reply::Answer`].
+    Answer { fence: Fence, piece: usize },
 }
 
 /// Prepared rows that one worker can copy from another.
@@ -117,6 +119,8 @@ pub enum Reply {
     Counts(Vec<Count>),
     /// Its contents, unless no copy is in reach.
     File(Option<Bytes>),
+    /// Encoded batches of the answer to a query.
+    Answer(Result<Vec<Bytes>, super::Fault>),
     /// An amount of memory.
     Bytes(u64),
     /// Why there is no other answer.
@@ -132,7 +136,11 @@ impl Rpc for Request {
     }
 
     fn traffic(&self) -> Traffic {
-        if matches!(self, Self::Rows { .. } | Self::File { .. }) { Traffic::Bulk } else { Traffic::Control }
+        if matches!(self, Self::Rows { .. } | Self::File { .. } | Self::Answer { .. }) {
+            Traffic::Bulk
+        } else {
+            Traffic::Control
+        }
     }
 }
 

@@ -11,5 +11,5 @@ pub use self::{
     epoch::{Body, Forward, Hindrance, Message, Open, Piece, Supply, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},
-    sink::{Offer, Offers, Shipment, SinkStep, Sorted, Splitters},
+    sink::{Held, Offer, Offers, Shipment, SinkStep, Sorted, Splitters},
 };

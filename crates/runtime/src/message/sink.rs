@@ -44,6 +44,21 @@ pub enum Offer {
         /// Some of them, drawn at random.
         sample: Bytes,
     },
+    /// Many rows of a query that asks for no order. They stay where they are.
+    Held(Vec<Held>),
+}
+
+/// Consecutive rows of the answer to a query, which a worker keeps until the epoch ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// The worker.
+    pub holder: Rank,
+    /// Its number for them.
+    pub piece: usize,
+    /// How many they are.
+    pub rows: u64,
+    /// About their size.
+    pub bytes: u64,
 }
 
 /// Where the rows go.
@@ -79,13 +94,18 @@ pub struct Sorted {
     pub batches: Vec<SinkBatch>,
     /// The sum of the rows' hashes. Unlike a digest of their sequence, it does not depend on the ranges.
     pub hash_sum: u128,
+    /// A query has these in place of both.
+    #[serde(default)]
+    pub held: Vec<Held>,
 }
 
 impl Offer {
     /// The size of the rows in it.
     pub fn bytes(&self) -> usize {
-        let (Self::Rows(rows) | Self::Sample { sample: rows, .. }) = self;
-        rows.len()
+        match self {
+            Self::Rows(rows) | Self::Sample { sample: rows, .. } => rows.len(),
+            Self::Held(_) => 0,
+        }
     }
 }
 
@@ -101,6 +121,7 @@ impl Sorted {
     /// Adds the ranges that follow.
     pub fn append(&mut self, next: Self) {
         self.batches.extend(next.batches);
+        self.held.extend(next.held);
         self.hash_sum = self.hash_sum.wrapping_add(next.hash_sum);
     }
 }

@@ -24,7 +24,8 @@ impl Compiler<'_> {
         let steps: Vec<_> = of(|kind| kind == Kind::Step).map(|at| self.table(at)).collect();
         let state: Vec<_> = of(|kind| kind == Kind::State).map(|at| self.state_part(at)).collect();
         let carried: Vec<_> = of(|kind| kind == Kind::Carried).map(|at| self.carried_part(at)).collect();
-        let sinks: Vec<_> = sections.sinks.iter().map(|sink| self.sink(sink)).collect();
+        let mut sinks: Vec<_> = sections.sinks.iter().map(|sink| self.sink(sink)).collect();
+        sinks.extend(sections.question.as_ref().map(|sql| self.answer(sql)));
         let until = match &sections.until {
             Some(sql) => Some(self.until(sql)?),
             None => None,
@@ -151,6 +152,7 @@ impl Compiler<'_> {
             from: table.node,
             order_by,
             refuses_nul: sink.destination.is_some(),
+            answer: None,
         })
     }
 }

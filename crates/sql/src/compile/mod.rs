@@ -3,6 +3,7 @@
 //! A query that reads a broken table is passed over in silence: that table's own error has been reported.
 
 mod access;
+mod answer;
 mod assemble;
 mod column_names;
 mod slashes;
@@ -91,6 +92,8 @@ struct Lowered {
     rel: Rel,
     values: Vec<Expr>,
     names: Vec<String>,
+    /// Its outermost `ORDER BY`.
+    order: Vec<baton_plan::SortKey>,
 }
 
 impl<'a> Compiler<'a> {
@@ -232,7 +235,7 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, mut names } = self.lower(query, role, sql, &origin)?;
+        let Lowered { rel, mut values, mut names, .. } = self.lower(query, role, sql, &origin)?;
         if table.is_question {
             tables::fit_for_output(&mut names, &mut values);
         }
@@ -305,9 +308,9 @@ impl<'a> Compiler<'a> {
         let lowered = binder.query(query).and_then(|(plan, names, slashes)| {
             // The table has its types all the same, so those that read it are checked too.
             self.slashes.extend(slashes.into_iter().map(|slash| (slash, origin.into())));
-            let (rel, values) =
-                lower::query(&plan, &|name| nodes.get(name).copied()).map_err(|sql_error| vec![sql_error])?;
-            Ok(Lowered { rel, values, names })
+            let lowered = lower::query(&plan, origin == crate::file::QUESTION, &|name| nodes.get(name).copied());
+            let (rel, values, order) = lowered.map_err(|sql_error| vec![sql_error])?;
+            Ok(Lowered { rel, values, names, order })
         });
         lowered.map_err(|sql_errors| self.report(sql, origin, sql_errors)).ok()
     }

@@ -115,7 +115,8 @@ impl Sections {
         if let Some(Text { line, column, .. }) = source
             && self.tables.iter().all(|other| other.name.value != name.value)
         {
-            self.inputs.push(InputPath { name: name.value.to_string(), spec, is_stream, refresh: None, line, column });
+            let name = name.value.to_string();
+            self.inputs.push(InputPath { name, spec, root: None, is_stream, refresh: None, line, column });
         }
         self.define(Definition::new(name, kind, source));
     }

@@ -46,6 +46,8 @@ pub struct Sections {
     /// For each model, by its name.
     pub choices: BTreeMap<String, baton_models::Choices>,
     pub sinks: Vec<SinkSection>,
+    /// The query whose rows take the place of the sinks.
+    pub question: Option<Text>,
     pub diagnostics: Vec<Diagnostic>,
 }
 
@@ -124,7 +126,7 @@ impl Sections {
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
             sections.name = Name::from(&*name.value).to_string();
         }
-        sections.read_loop(&root.text, settings);
+        sections.read_loop(settings);
         sections.retained_versions = retain.and_then(|retain| sections.read_retain(retain));
         sections.each(params, "`params`", Self::read_param);
         sections.each(functions, "`functions`", Self::read_function);
@@ -140,11 +142,10 @@ impl Sections {
         Ok(sections)
     }
 
-    fn read_loop(&mut self, file: &Text, settings: Option<&Yaml>) {
+    fn read_loop(&mut self, settings: Option<&Yaml>) {
         let keys = ["iterations", "in_flight", "until", "max_state_bytes"];
         let [iterations, in_flight, until, state_bytes] = self.fields(settings, "`loop`", keys);
-        if iterations.is_none() {
-            let place = settings.map_or(file, |settings| &settings.text);
+        if let Some(Yaml { text: place, .. }) = settings.filter(|_| iterations.is_none()) {
             self.diagnostics.push(
                 place.diagnostic(
                     "`loop.iterations` is missing",

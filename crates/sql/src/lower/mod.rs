@@ -39,12 +39,21 @@ use crate::{
 
 type Result<T> = std::result::Result<T, SqlError>;
 
-/// The rows of `plan`, and the value of each of its columns. `node_of` finds a table in the graph.
-pub fn query(plan: &LogicalPlan, node_of: &dyn Fn(&str) -> Option<NodeId>) -> Result<(Rel, Vec<Expr>)> {
-    let lowered = Lowering::new(node_of).relation(plan)?;
+/// The rows of `plan`, the value of each of its columns, and its `ORDER BY`. `node_of` finds a table in the graph.
+/// If it `is_question`, its outermost `LIMIT` needs no order.
+pub fn query(
+    plan: &LogicalPlan,
+    is_question: bool,
+    node_of: &dyn Fn(&str) -> Option<NodeId>,
+) -> Result<(Rel, Vec<Expr>, Vec<SortKey>)> {
+    let mut lowered = match plan {
+        LogicalPlan::Limit(limit) => Lowering::new(node_of).limit(limit, is_question)?,
+        _ => Lowering::new(node_of).relation(plan)?,
+    };
     let values = lowered.scope.values();
+    lowered.order.truncate(lowered.written_keys);
     match lowered.rel.free.is_empty() {
-        true => Ok((lowered.rel, values)),
+        true => Ok((lowered.rel, values, lowered.order)),
         false => Err(SqlError::unsupported("a subquery that names the outer query from this place")),
     }
 }

@@ -69,7 +69,7 @@ impl Lowering<'_> {
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.distinct_on(distinct),
             LogicalPlan::Values(values) => self.values(values, new_columns(plan)),
             LogicalPlan::Union(union) => self.union(union, new_columns(plan)),
-            LogicalPlan::Limit(limit) => self.limit(limit),
+            LogicalPlan::Limit(limit) => self.limit(limit, false),
             LogicalPlan::Unnest(unnest) => self.unnest(unnest),
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
@@ -138,10 +138,10 @@ impl Lowering<'_> {
         Ok(Lowered { order, written_keys, ..input.then(first, &distinct.schema, columns) })
     }
 
-    fn limit(&mut self, limit: &df::Limit) -> Result<Lowered> {
+    pub(super) fn limit(&mut self, limit: &df::Limit, takes_any_rows: bool) -> Result<Lowered> {
         let input = self.relation(&limit.input)?;
         // Of at most one row, every order keeps the same.
-        if input.order.is_empty() && !input.rel.has_at_most_one_row() {
+        if input.order.is_empty() && !takes_any_rows && !input.rel.has_at_most_one_row() {
             return Err(SqlError::unordered_limit().near("limit"));
         }
         let order = total_order(input.order.clone(), &input.scope.columns);

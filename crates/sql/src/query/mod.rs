@@ -21,6 +21,7 @@ mod parse;
 mod parts;
 mod precedence;
 mod predict;
+mod question;
 mod relations;
 mod rewrite;
 mod rounding;

@@ -43,6 +43,14 @@ impl Query {
         let survey = complete(&mut syntax, declared)?;
         Ok(Self { syntax, survey })
     }
+
+    /// A query on its own, and whether it is a `DESCRIBE`.
+    pub fn parse_question(sql: &str, declared: &Declarations) -> Result<(Self, bool), Vec<SqlError>> {
+        let hint = "a query is one SELECT or DESCRIBE";
+        let (mut syntax, describes) = parse(sql, hint, super::question::parse_question)?;
+        let survey = complete(&mut syntax, declared)?;
+        Ok((Self { syntax, survey }, describes))
+    }
 }
 
 /// A rule's predicate, fit for DataFusion's planner.

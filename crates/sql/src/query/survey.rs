@@ -27,6 +27,8 @@ const MAX_JOINED: usize = 100;
 pub struct Mention {
     pub name: String,
     pub span: Span,
+    /// Whether it is a table's, and is written as a path.
+    pub is_path: bool,
 }
 
 /// What a query depends on.
@@ -127,7 +129,8 @@ impl Visitor for Surveyor<'_> {
                 self.sql_errors.push(SqlError::unrepeatable("TABLESAMPLE").near("tablesample"));
             }
             ast::TableFactor::Table { name, args: None, .. } => {
-                let mention = Mention { name: folded_path(name), span: name.span() };
+                let mention =
+                    Mention { name: folded_path(name), span: name.span(), is_path: super::question::is_path(name) };
                 match self.with_query(&mention.name) {
                     Some(tables) => self.tables += tables,
                     None => self.survey.tables.push(mention),
@@ -190,7 +193,7 @@ impl Surveyor<'_> {
                 SqlError::new(format!("there is no variable `{name}`"), suggest(name, "variables", known)).at(span)
             );
         }
-        self.survey.variables.push(Mention { name: name.into(), span });
+        self.survey.variables.push(Mention { name: name.into(), span, is_path: false });
         Ok(())
     }
 
@@ -205,11 +208,11 @@ impl Surveyor<'_> {
                 let cause = format!("a rule set is a state table, and `{}` is a WITH query here", folded(table));
                 return Err(SqlError::new(cause, "choose the rules in the state table's own `start` and `next`"));
             }
-            self.survey.rule_sets.push(Mention { name: folded(table), span: table.span });
+            self.survey.rule_sets.push(Mention { name: folded(table), span: table.span, is_path: false });
         } else if name == PREDICT {
             let hint = "write `predict(model, feature, ...)`, where `model` is an entry of `models`";
             let model = model_of(function).ok_or_else(|| SqlError::new("`predict` takes a model first", hint))?;
-            self.survey.models.push(Mention { name: folded(model), span: model.span });
+            self.survey.models.push(Mention { name: folded(model), span: model.span, is_path: false });
         } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
             // The version names the processor's architecture.
             if scalar.signature().volatility != Volatility::Immutable || name == "version" {

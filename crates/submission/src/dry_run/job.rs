@@ -15,7 +15,7 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, NamedTable, Refusal},
 };
 use baton_sandbox::{Task, report_progress};
-use baton_sql::{InputPath, Location, Workflow};
+use baton_sql::{InputPath, Location, Question, Workflow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ const MOST_WORKERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
-    Needs(String),
+    Needs(String, Option<Question>),
     Diagnostics(String, Params, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
     Predicates(NewPredicates),
@@ -100,6 +100,10 @@ pub struct Summary {
     pub tables: Tables,
     /// See [`Workflow::destinations`].
     pub destinations: Vec<(Destination, usize, usize)>,
+    /// For a query: see [`baton_plan::Answer::columns`].
+    pub answer_columns: usize,
+    /// For a query that any so many rows of this input would answer.
+    pub first_rows: Option<(usize, u64)>,
 }
 
 fn serve(request: Vec<u8>) -> Vec<u8> {
@@ -111,7 +115,7 @@ impl Job {
     /// Gives an encoded `Result<_, Vec<Diagnostic>>`.
     fn run(self) -> Bytes {
         match self {
-            Self::Needs(workflow) => reply(needs(&workflow)),
+            Self::Needs(workflow, question) => reply(needs(&workflow, question.as_ref())),
             Self::Diagnostics(workflow, params, inputs) => reply(
                 Workflow::parse(&workflow)
                     .and_then(|workflow| compile(&workflow.with_params(&params), &inputs))
@@ -144,8 +148,9 @@ fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
     codec::encode(&outcome)
 }
 
-fn needs(workflow: &str) -> Result<Needs, Vec<Diagnostic>> {
-    let parsed = Workflow::parse(workflow)?;
+fn needs(workflow: &str, question: Option<&Question>) -> Result<Needs, Vec<Diagnostic>> {
+    let parsed =
+        question.map_or_else(|| Workflow::parse(workflow), |it| Workflow::answering(workflow, &Params::new(), it))?;
     let Some(extra) = parsed.inputs().get(MAX_INPUTS) else {
         return Ok(Needs { paths: parsed.inputs().to_vec(), defaults: parsed.params().clone() });
     };
@@ -158,7 +163,8 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     let workflow = definition.parse()?;
     let mut graph =
         compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some))).map_err(|errors| {
-            [objections::likely_causes(&definition.workflow, workflow.inputs(), &definition.inputs), errors].concat()
+            let text = definition.workflow.clone() + definition.question.as_ref().map_or("", |it| &it.sql);
+            [objections::likely_causes(&text, workflow.inputs(), &definition.inputs), errors].concat()
         })?;
     objections::check(&definition.workflow, &graph, workflow.inputs(), &definition.inputs)?;
     objections::leave_out(&mut graph, &definition.inputs);
@@ -276,6 +282,8 @@ impl Summary {
             tables: outline::tables(workflow, graph),
             destinations: workflow.destinations(),
             prepared_tables,
+            answer_columns: graph.sinks.iter().filter_map(|sink| sink.answer.as_ref()).map(|it| it.columns).sum(),
+            first_rows: crate::query::first_rows(graph),
         }
     }
 }

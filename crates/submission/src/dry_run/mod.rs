@@ -47,8 +47,8 @@ pub(crate) fn warm_up() {
 }
 
 /// The workflow's inputs and parameters.
-pub(crate) fn needs(workflow: String) -> Result<Needs, Refusal> {
-    run(&Job::Needs(workflow), || ())
+pub(crate) fn needs(workflow: String, question: Option<baton_sql::Question>) -> Result<Needs, Refusal> {
+    run(&Job::Needs(workflow, question), || ())
 }
 
 /// The errors that can be found although the inputs with a `None` could not be read.

@@ -54,8 +54,14 @@ impl StateRows {
             Self::Arrow(base64) => ipc::decode(&BASE64_STANDARD.decode(base64)?)?,
             Self::Json(list) => from_json(list, schema)?,
         };
-        let by_all_columns =
-            Sink { name: String::new(), schema: schema.clone(), from: 0, order_by: Vec::new(), refuses_nul: false };
+        let by_all_columns = Sink {
+            name: String::new(),
+            schema: schema.clone(),
+            from: 0,
+            order_by: Vec::new(),
+            refuses_nul: false,
+            answer: None,
+        };
         let rows = SinkOrder::new(&by_all_columns, Kernels::configured())
             .sort(&Batch::from_arrow(&of_one_version(given, schema)?))?;
         let rows = rows.scrubbed().to_arrow(schema)?;

@@ -37,6 +37,7 @@ impl Sort {
                 self.await_owners(owners).await
             }
         };
+        *self.sinks().answering.list.lock() = std::mem::take(&mut sorted.held);
         sorted.batches.iter_mut().fold(0, |offset, batch| {
             batch.offset = offset;
             offset + batch.rows
@@ -73,7 +74,13 @@ impl Sort {
         if samples.is_empty() && sizes.is_inline(own_bytes) {
             return self.sort_range(&buffers).map(Decision::Sorted);
         }
-        if !buffers.is_empty() {
+        if self.needs_no_order() {
+            let others = samples.into_iter().flat_map(|it| if let Offer::Held(held) = it { held } else { Vec::new() });
+            let mut held = Vec::from_iter(self.hold(&buffers).into_iter().chain(others));
+            // So that all holders are at work while the rows are fetched.
+            held.sort_by_key(|held| held.piece);
+            return Ok(Decision::Sorted(Sorted { held, ..Sorted::default() }));
+        } else if !buffers.is_empty() {
             samples.push(self.sample(&buffers, own_bytes)?);
         }
 

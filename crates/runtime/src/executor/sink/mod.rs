@@ -12,6 +12,7 @@
 //!
 //! This is not an edge of the plan, because an edge has markers on all of its channels in every version, however small.
 
+mod answer;
 mod lead;
 mod nul;
 mod offer;
@@ -82,6 +83,7 @@ pub(super) struct Sinks {
     shipping: Semaphore,
     /// A range holds one of these while it is being sorted and stored.
     sorting: Semaphore,
+    answering: answer::Answering,
 }
 
 /// What owners have told the coordinator of one version.
@@ -114,6 +116,7 @@ impl Sinks {
             sizes: Sizes { workers, threads: plan.sizing.threads, inline_bytes, owner_bytes, range_bytes },
             rota: by_machines_in_turn(&start.worker_group),
             few_bytes: (inline_bytes / workers.min(MOST_SHARES) as u64).min(quiet_room as u64),
+            answering: answer::Answering::default(),
             offers: Shared::default(),
             splitters: Shared::default(),
             shipments: Shared::default(),

@@ -31,6 +31,7 @@ impl Sort {
             bytes if bytes <= self.sinks().few_bytes => {
                 Ok(Some(Offer::Rows(self.executor.topology.encode(&concat(buffers)?))))
             }
+            _ if self.needs_no_order() => Ok(Some(Offer::Held(self.hold(buffers)))),
             bytes => self.sample(buffers, bytes).map(Some),
         }
     }

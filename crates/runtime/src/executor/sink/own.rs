@@ -100,6 +100,10 @@ impl Sort {
         drop(unsorted);
         executor.executors.sorted_sink_rows.fetch_add(sorted.rows() as u64, Relaxed);
         executor.meter.add_sorted_rows(sorted.rows());
+        if self.answer().is_some() {
+            let held = self.hold(&[executor.memory.buffer(sorted, Keeping::PASSING)]);
+            return Ok(Sorted { held, ..Sorted::default() });
+        }
         let (rows, file_bytes) = (sorted.rows(), executor.start.tuning.file_bytes);
         let step = rows.div_ceil(bytes.div_ceil(file_bytes));
         let even = (0..rows).step_by(step).map(|first| sorted.slice(first, step.min(rows - first)));

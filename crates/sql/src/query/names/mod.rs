@@ -26,6 +26,7 @@ use self::scope::{Column, Scope};
 pub use self::{
     path::{path_of, separate_path, with_fields},
     sets::SetOperation,
+    syntax::alias,
 };
 use super::{folded, quoted, slashes::Repeats};
 use crate::{sql_error::SqlError, unique::Marks};

@@ -1,0 +1,134 @@
+//! `POST /v1/queries`, the one route whose answer is sent while it is being made.
+
+use std::{io, panic::catch_unwind, sync::Arc};
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Field, Schema, SchemaRef},
+    error::ArrowError,
+    ipc::writer::StreamWriter,
+};
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::{
+        Query as UrlQuery,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    http::header,
+    response::{IntoResponse, Response},
+};
+use baton_columns::ipc;
+use baton_frontend::Worker;
+use baton_protocol::queries::{AnswerFrame, Query};
+use baton_types::{convert_for_file, in_stream};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+
+use crate::{answer::Answer, csv, guard::Caller, state_json::json_lines};
+
+/// So many batches are being turned into the client's format at a time.
+const BATCHES_AT_ONCE: usize = 4;
+const END_OF_ARROW: [u8; 8] = [255, 255, 255, 255, 0, 0, 0, 0];
+
+/// How an answer's rows are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RowFormat {
+    /// An object on each line.
+    #[default]
+    Json,
+    /// With a header, and safe for a spreadsheet.
+    Csv,
+    /// An Arrow IPC stream.
+    Arrow,
+    /// [`AnswerFrame`]s, which only Baton's own client reads.
+    Frames,
+}
+
+impl RowFormat {
+    /// The bytes for one frame of an answer that has these `columns`. Those of all frames, in order, make a file.
+    pub fn render(self, columns: &SchemaRef, frame: AnswerFrame) -> Result<Bytes, ArrowError> {
+        let lines = |records: &mut dyn Iterator<Item = String>| String::from_iter(records.map(|it| it + "\n")).into();
+        Ok(match (self, frame) {
+            (Self::Frames, frame) => frame.encode().concat().into(),
+            (_, AnswerFrame::Failed(refusal)) => return Err(ArrowError::ExternalError(refusal.into())),
+            (Self::Json, AnswerFrame::Rows(rows)) => json_lines(&ipc::from_wire(columns, rows)?)?.into(),
+            (Self::Csv, AnswerFrame::Head { .. }) => lines(&mut [csv::plain_header(columns)].into_iter()),
+            (Self::Csv, AnswerFrame::Rows(rows)) => lines(&mut csv::plain_records(&ipc::from_wire(columns, rows)?)?),
+            (Self::Arrow, AnswerFrame::Head { .. }) => arrow_message(columns, None)?,
+            (Self::Arrow, AnswerFrame::Rows(rows)) => arrow_message(columns, Some(ipc::from_wire(columns, rows)?))?,
+            (Self::Arrow, AnswerFrame::End) => Bytes::from_static(&END_OF_ARROW),
+            (Self::Json | Self::Csv, _) => Bytes::new(),
+        })
+    }
+
+    fn media_type(self) -> &'static str {
+        match self {
+            Self::Json => "application/x-ndjson",
+            Self::Csv => "text/csv; charset=utf-8",
+            Self::Arrow => "application/vnd.apache.arrow.stream",
+            Self::Frames => "application/octet-stream",
+        }
+    }
+}
+
+/// That of the rows, or else that of the columns. No type of a plan has a dictionary, so each message stands alone.
+fn arrow_message(columns: &Schema, rows: Option<RecordBatch>) -> Result<Bytes, ArrowError> {
+    let fields = columns.fields().iter().map(|field| Field::new(field.name(), in_stream(field.data_type()), true));
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let room = rows.as_ref().map_or(0, |rows| rows.get_array_memory_size() + rows.num_rows() / 8 * rows.num_columns());
+    let mut writer = StreamWriter::try_new(Vec::with_capacity(room + 512 * schema.fields().len()), &schema)?;
+    let mut start = 0;
+    if let Some(rows) = rows {
+        start = writer.get_ref().len();
+        let columns = rows.columns().iter().zip(schema.fields());
+        let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
+        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
+    }
+    Ok(Bytes::from(std::mem::take(writer.get_mut())).slice(start..))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Options {
+    format: RowFormat,
+}
+
+/// An answer that fails on its way ends without HTTP's last chunk, so no client takes a part for the whole.
+pub(crate) async fn query(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    options: Result<UrlQuery<Options>, QueryRejection>,
+    body: Result<Json<Query>, JsonRejection>,
+) -> Answer<Response> {
+    let (query, format) = (body?.0, options?.format);
+    let (head, mut rest) = worker.query(Query { owner: caller.name_or(query.owner), ..query }).await?;
+    let AnswerFrame::Head { rows, columns } = &head else { unreachable!("an answer begins with its head") };
+    let headers = [(header::CONTENT_TYPE.as_str(), format.media_type().into()), ("baton-rows", rows.to_string())];
+    let columns = ipc::schema_of(columns).expect("this same program has encoded them");
+    let mut has_ended = false;
+    let rest = stream::poll_fn(move |context| {
+        rest.poll_recv(context).map(|frame| {
+            let is_last = !matches!(frame, Some(AnswerFrame::Rows(_)));
+            let cut_off = || AnswerFrame::Failed(baton_protocol::view::Refusal::Unavailable("the worker stops".into()));
+            (!std::mem::replace(&mut has_ended, is_last) || frame.is_some()).then(|| frame.unwrap_or_else(cut_off))
+        })
+    });
+    let frames = stream::iter([head]).chain(rest);
+    if format == RowFormat::Frames {
+        let pieces = frames.flat_map(|frame| stream::iter(frame.encode())).map(Ok::<_, io::Error>);
+        return Ok((headers, Body::from_stream(pieces)).into_response());
+    }
+    let worker = worker.beyond_request();
+    let render = move |frame| {
+        let (worker, columns) = (worker.clone(), columns.clone());
+        async move {
+            let render = std::panic::AssertUnwindSafe(move || format.render(&columns, frame).map_err(io::Error::other));
+            let rendered = worker.compute(|| catch_unwind(render)).await.map_err(io::Error::other)?;
+            rendered.unwrap_or_else(|_| Err(io::Error::other("a value cannot be written")))
+        }
+    };
+    Ok((headers, Body::from_stream(frames.map(render).buffered(BATCHES_AT_ONCE))).into_response())
+}

@@ -1,0 +1,70 @@
+//! Answering a query. It is checked as a submission is, with the client's rights, and nothing of it is stored.
+
+use std::{sync::Arc, time::Duration};
+
+use baton_coordinator::Answering;
+use baton_host::crash::attribute_future;
+use baton_protocol::{
+    Digest,
+    queries::{AnswerFrame, Query},
+    record::{Facts, RunRecord},
+    view::{Refusal, Submit},
+};
+use baton_submission::{Question, Submission};
+use tokio::sync::mpsc::{self, Receiver};
+
+use crate::{Worker, encode_table, schema_of};
+
+/// So many frames may wait for the client.
+const FRAMES_AHEAD: usize = 4;
+/// After a longer wait, the client must still have the right to ask.
+const PERMISSION_LASTS: Duration = Duration::from_secs(1);
+
+impl Worker {
+    /// Returns once the answer is computed, with its head and the way to its other frames. The query ends if that is dropped.
+    pub async fn query(&self, query: Query) -> Result<(AnswerFrame, Receiver<AnswerFrame>), Refusal> {
+        let (parts, Query { sql, data, workflow, tables, params, owner, workers }) = (&self.parts, query);
+        let number = parts.fleet.host.runtime.random();
+        let request = Submit { id: format!("query-{number:016x}"), workflow, data, params, owner, workers };
+        request.validate()?;
+        if !parts.fleet.takes_work() {
+            return Err(Refusal::Unavailable(format!("{} takes no new work", parts.fleet.me.name)));
+        }
+        // The vote on the inputs goes by the catalog's members, of which it may lack most until it has recovered.
+        if !parts.registry.is_open() {
+            parts.registry.get(&request.id).await.map_err(crate::unavailable)?;
+        }
+        let (sizes, asked) = ((&parts.coordinator.tuning, parts.fleet.me.table_bytes), Question { sql, tables });
+        let checked = Submission::of_query(&parts.plans, &parts.inputs, sizes, (&request, asked), self.capturing());
+        let (mut submission, summary, sources) = self.while_wanted(checked).await??;
+        let columns = schema_of(&summary.columns.sinks[0].arrow)
+            .and_then(|all| encode_table(&Arc::new(all.project(&Vec::from_iter(0..summary.answer_columns))?), &[]));
+        let columns = columns.expect("this same program has encoded them");
+        let facts = self.facts(&request, (&submission, summary, sources)).await?;
+        let record = RunRecord::new(request.id.clone(), Facts { submission: Digest(number.into()), ..facts }, None);
+        self.copy_inputs_up_to(&mut submission, &record.run, 0).await?;
+
+        let (service, (client, mut frames)) = (parts.coordinator.clone(), mpsc::channel(FRAMES_AHEAD));
+        parts.fleet.host.spawn(attribute_future(record.tag(), async move {
+            let answering = Answering { service: &service, record, submission: &submission, columns, client: &client };
+            tokio::select! {
+                biased;
+                () = client.closed() => {}
+                outcome = answering.run() => {
+                    _ = client.send(outcome.map_or_else(AnswerFrame::Failed, |()| AnswerFrame::End)).await;
+                }
+            }
+        }));
+        let began = tokio::time::Instant::now();
+        match self.while_wanted(frames.recv()).await? {
+            Some(AnswerFrame::Failed(refusal)) => Err(refusal),
+            Some(head) => {
+                if began.elapsed() > PERMISSION_LASTS {
+                    self.check_permission().await?;
+                }
+                Ok((head, frames))
+            }
+            None => Err(Refusal::Unavailable("the worker is stopping".into())),
+        }
+    }
+}

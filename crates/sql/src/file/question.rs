@@ -1,0 +1,131 @@
+//! A query on its own, as a workflow that ends after one iteration, and has only the tables that the query needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_protocol::view::Diagnostic;
+use baton_types::InputSpec;
+use serde::{Deserialize, Serialize};
+
+use super::{Kind, Sections, Text};
+use crate::{
+    query::{Declarations, Mention, Query, Survey},
+    sql_error::{SqlError, suggest},
+};
+
+/// What errors call it.
+pub const QUESTION: &str = "the query";
+
+/// A query that is no part of a workflow, though it may read the tables of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    /// One `SELECT` or `DESCRIBE`.
+    pub sql: String,
+    /// Paths by name. They take the place of the workflow's tables of those names.
+    pub tables: BTreeMap<String, String>,
+}
+
+impl Sections {
+    /// See [`crate::Workflow::answering`]. The query begins on this `line`.
+    pub fn answer(&mut self, Question { sql, tables }: &Question, line: usize) -> Result<(), Vec<Diagnostic>> {
+        let sql = Text { value: sql.as_str().into(), line, column: 1, written: sql.as_str().into() };
+        let locate = |errors: Vec<SqlError>| Vec::from_iter(errors.into_iter().map(|it| sql.locate(QUESTION, it)));
+        let (declared, _) = Declarations::new(self.params.clone(), &self.function_texts());
+        let (query, _) = Query::parse_question(&sql.value, &declared).map_err(locate)?;
+
+        let mut unknown = Vec::new();
+        for mention in &query.survey.tables {
+            let is_known = self.tables.iter().any(|table| *table.name.value == *mention.name);
+            let given = tables.get(&mention.name);
+            let given = given.or_else(|| Some(tables.iter().find(|it| it.0.eq_ignore_ascii_case(&mention.name))?.1));
+            match given {
+                Some(path) => self.define_path(&sql, mention, path),
+                None if is_known => {}
+                None if mention.is_path => self.define_path(&sql, mention, &mention.name),
+                None => unknown.push(self.no_table(mention, tables)),
+            }
+        }
+        self.diagnostics.extend(locate(unknown));
+        self.keep_first_iteration(&query.survey, &declared);
+        self.question = Some(sql);
+        if self.diagnostics.is_empty() { Ok(()) } else { Err(self.diagnostics.clone()) }
+    }
+
+    fn define_path(&mut self, sql: &Text, mention: &Mention, path: &str) {
+        // The parser gives a name in single quotes no span.
+        let place = SqlError::new("", "").near(&mention.name).at(mention.span);
+        let Diagnostic { line, column, .. } = sql.locate(QUESTION, place);
+        let name = Text { value: mention.name.as_str().into(), line, column, written: "".into() };
+        self.tables.retain(|table| table.name.value != name.value);
+        self.inputs.retain(|input| *input.name != *name.value);
+        let (root, path) = root_and_rest(path);
+        self.define_input(&name, InputSpec { path: path.into(), ..InputSpec::default() }, Some(name.clone()));
+        self.inputs.last_mut().expect("it has just been defined").root = root.map(Into::into);
+    }
+
+    fn no_table(&self, Mention { name, span, .. }: &Mention, given: &BTreeMap<String, String>) -> SqlError {
+        let own = self.tables.iter().map(|table| &*table.name.value);
+        let known = Vec::from_iter(own.chain(given.keys().map(String::as_str)));
+        let mut hint = format!("a file or a folder goes in quotes, as in `FROM '{name}/'`");
+        if !known.is_empty() {
+            hint = format!("{hint}; otherwise, {}", suggest(name, "tables", known));
+        }
+        SqlError::new(format!("there is no table `{name}`"), hint).at(*span)
+    }
+
+    /// Leaves the tables that the query with this `survey` depends on, as they are in iteration 1.
+    fn keep_first_iteration(&mut self, survey: &Survey, declared: &Declarations) {
+        let (mut pending, mut needed, mut reads_last) = (vec![survey.clone()], BTreeSet::new(), false);
+        while let Some(Survey { tables, rule_sets, models, variables, .. }) = pending.pop() {
+            reads_last |= variables.iter().any(|it| it.name == "$last");
+            for Mention { name, .. } in tables.into_iter().chain(rule_sets).chain(models) {
+                let table = self.tables.iter().find(|it| *it.name.value == *name && !it.kind.is_input());
+                if let (Some(sql), true) = (table.and_then(|it| it.source.as_ref()), needed.insert(name)) {
+                    pending.extend(Query::parse(&sql.value, declared).map(|query| query.survey));
+                }
+            }
+        }
+        self.tables.retain(|table| needed.contains(&*table.name.value));
+        self.inputs.retain(|input| needed.contains(&input.name));
+        for table in &mut self.tables {
+            (table.feedback, table.delete) = (None, None);
+            table.kind = match table.kind {
+                Kind::Stream => Kind::FixedInput,
+                Kind::Carried => Kind::Step,
+                kind => kind,
+            };
+        }
+        for input in &mut self.inputs {
+            (input.is_stream, input.refresh) = (false, None);
+            if input.spec.topic().is_some() {
+                let cause = format!("input `{}`: only a run can read a topic", input.name);
+                let hint = "submit the workflow, and look at its steps with `baton preview`".into();
+                self.diagnostics.push(Diagnostic { line: input.line, column: input.column, cause, hint, mend: None });
+            }
+        }
+        self.iterations = self.iterations.min(if reads_last { 2 } else { 1 });
+        (self.in_flight, self.until, self.retained_versions, self.sinks) = (1, None, None, Vec::new());
+    }
+}
+
+/// An absolute path has a data root of its own: the folder that its last name, or its first pattern, is in.
+fn root_and_rest(path: &str) -> (Option<&str>, &str) {
+    let start = match path.split_once("://") {
+        Some((scheme, _)) if !scheme.contains('/') => scheme.len() + 3,
+        _ if path.starts_with('/') => 0,
+        _ => return (None, path),
+    };
+    let plain = path.find(['*', '?', '[', '{']).map_or(path.trim_end_matches('/'), |at| &path[..at]);
+    match plain.rfind('/').filter(|&at| at >= start) {
+        Some(at) => (Some(&path[..at.max(1)]), &path[at + 1..]),
+        None => (Some(path), ""),
+    }
+}
+
+#[test]
+fn an_absolute_path_has_its_own_root() {
+    assert_eq!(root_and_rest("claims/"), (None, "claims/"));
+    assert_eq!(root_and_rest("/data/claims/"), (Some("/data"), "claims/"));
+    assert_eq!(root_and_rest("/a.csv"), (Some("/"), "a.csv"));
+    assert_eq!(root_and_rest("s3://lake/x/dt=*/a.parquet"), (Some("s3://lake/x"), "dt=*/a.parquet"));
+    assert_eq!(root_and_rest("s3://lake/"), (Some("s3://lake/"), ""));
+}

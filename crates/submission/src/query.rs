@@ -1,0 +1,97 @@
+//! A query with its pinned inputs. It is checked and pinned as a workflow is, and never stored.
+
+use std::sync::Arc;
+
+use baton_host::Turn;
+use baton_inputs::{DataRoot, Inputs, Origin};
+use baton_plan::{Graph, Relation};
+use baton_protocol::{
+    access::Sources,
+    view::{Refusal, Submit},
+};
+use baton_sql::Question;
+
+use crate::{
+    Captor, Definition, Groups, Inheritance, Plans, Submission, Summary, Tuning, demand,
+    pinning::{self, Pinning},
+    reach::Reach,
+    sources::Cleared,
+};
+
+impl Submission {
+    /// As [`Self::new`], for a `question` about the request's workflow, which may be empty.
+    pub async fn of_query(
+        plans: &Plans,
+        inputs: &Arc<Inputs>,
+        (tuning, table_bytes): (&Tuning, u64),
+        (request, question): (&Submit, Question),
+        mut captor: impl Captor,
+    ) -> Result<(Self, Summary, Sources), Refusal> {
+        let turn = Turn::brief(&request.owner, &request.id);
+        let needs = plans.needs_of(turn, &request.workflow, Some(&question)).await?;
+        let (params, paths) = (needs.params(&request.params)?, needs.paths);
+        // A data root that nothing is read from need be none that workers may open.
+        let own_roots = paths.iter().map(|input| input.root.as_deref()).collect::<Option<Vec<_>>>();
+        let data = own_roots.and_then(|roots| roots.first().copied()).unwrap_or(&request.data);
+        let root = DataRoot { inputs, name: data, turn };
+        let mut cleared = Cleared::by_each_name(captor.clearance(), data, &paths)?;
+        paths.iter().filter(|it| it.spec.is_captured()).for_each(|input| captor.announce(&input.spec, None));
+
+        let (surveys, scopes) = pinning::survey(root, &paths, |_| None, table_bytes, captor, &mut cleared).await?;
+        for (input, survey) in paths.iter().zip(&surveys) {
+            survey.as_ref().map_err(|error| pinning::refusal(input, error, Origin::Here, data))?;
+        }
+        let (mut definition, mut pinned) = Definition::new(&request.workflow, data, params, &paths, surveys)?;
+        definition.question = Some(question);
+        let summary = plans.check(turn, &definition, || ()).await?;
+        if let Some((input, rows)) = summary.first_rows.filter(|&(input, _)| scopes[input].1 == Origin::Here) {
+            let mut files = std::mem::take(&mut pinned[input].files);
+            let shorten = move |root: &str| {
+                baton_connectors::keep_first_rows(root, &mut files, rows);
+                files
+            };
+            pinned[input].files = pinning::root_of(root, &paths[input]).with(shorten).await;
+        }
+        let (earlier, reaches) = (vec![None; paths.len()], Reach::of_inputs(&summary));
+        let pinning = Pinning { plans, root, paths: &paths, earlier: &earlier, reaches: &reaches, table_bytes };
+        let summary = pinning.pin(&mut definition, &mut pinned, scopes, summary, &mut cleared).await?;
+        definition.drop_values(&summary);
+
+        let mut demand = demand::demand(request, &summary, tuning, &inputs.fleet.known());
+        let read = definition.inputs.iter().zip(&summary.inputs_read).filter(|(_, is_read)| **is_read);
+        let rows = summary.first_rows.map_or_else(|| read.map(|(input, _)| input.rows).sum(), |(_, rows)| rows);
+        // Nothing needs a second copy.
+        if request.workers.map_or(rows < 2 * tuning.rows_per_worker, |workers| workers <= 1) {
+            demand.workers = 1;
+        }
+        let submission = Self {
+            definition,
+            inputs: pinned,
+            rows: summary.rows,
+            demand,
+            footprint_bytes: summary.footprint_bytes,
+            columns: summary.columns.clone(),
+            tables: summary.tables.clone(),
+            inheritance: Inheritance::default(),
+            refreshed_for: None,
+            groups: Groups::Unknown,
+            places: None,
+            nonce: 0,
+        };
+        Ok((submission, summary, cleared.sources))
+    }
+}
+
+/// The input and the number, if the graph is that of a query which any so many rows of one input would answer.
+pub(crate) fn first_rows(graph: &Graph) -> Option<(usize, u64)> {
+    let past_projections = |mut node: usize| {
+        while let Relation::Project(input, _) = graph.nodes[node].relation {
+            node = input;
+        }
+        &graph.nodes[node].relation
+    };
+    let sink = graph.sinks.first().filter(|sink| sink.answer.is_some() && graph.state.is_empty())?;
+    let Relation::Top(rows, top) = past_projections(sink.from) else { return None };
+    let &Relation::Input(input) = past_projections(*rows) else { return None };
+    (top.written_keys == 0 && top.skip == 0).then_some((input, top.limit?.max(1) as u64))
+}
