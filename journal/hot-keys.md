@@ -2,7 +2,7 @@
 
 A hot key is one value of a grouping, join or window key that has a large part of all rows. Baton partitions rows by the
 hash of their key, and each partition is processed by one thread (a lane), so a hot key can leave all other threads
-idle. This entry says how each operator avoids that.
+idle. This entry says how each operator avoids that, and how it [spills](#spilling) where it cannot.
 
 Hashing puts all rows of a key in one lane. If a key has a third of the rows, 16 cores are then as fast as 3, and 400
 machines too. The usual cure is to detect hot keys and salt them. That needs statistics before the loop, and a key that
@@ -64,3 +64,32 @@ on a host with no idle core: 8.3 to 12.4 s against 8.1 to 8.8, at a load of 140.
 - A window whose average partition is guessed at under 16,000 rows (2,000 if most range buckets would be settled), and rows that all have one first `ORDER BY` value.
 - With fewer than 32 lanes, a window whose partitions and order are those of a prepared table. That is sorted once, and range buckets
   would be in each iteration. The 32 is from arithmetic, and was not measured.
+
+## Spilling
+
+An independent check paused two runs for good, on four workers of 256 MiB with 24 million rows, of which half had one key: a left join whose smaller side had it, and `median` by group.
+The planner had taken both keys for even ones, and more shards part no key. Whatever is listed above as not split paused too.
+
+| option | what became of it |
+| --- | --- |
+| Look up the other side, in a fallback plan | Not built. A plan with two joins has four ways, and each try is an epoch. A semi join has only one. |
+| Cut every window into range buckets, in a fallback plan | Built. `median`, `row_number` and `lag` ended in their third epoch, after 7 s. Eight other windows of eleven still paused: a running sum, `first_value`, long frames, `DISTINCT`, an order of texts or of large ids, which share one bucket. It was removed. |
+| **The operator spills** | All end in their first epoch. |
+
+**A join** whose shard would take over half of the memory for tables gets it in blocks (`operators/join/blocks.rs`). Its left rows wait until they fill a block, and then meet each block of the right.
+That is quadratic only if both sides of one shard are large. A semi or anti join now also stops at a row's first match, where it used to try every pair of a hot key.
+
+**A sort** spills sorted runs in blocks (`order/external.rs`). There is no heap, which would need a comparison of rows for every type. The blocks are read back in the order of their first rows, and sorted again with the usual kernels.
+
+**A window** sorts so, and keeps two bits a row: where partitions and peers begin (`window/spilled/`). Places and frames are then arithmetic on row numbers.
+The first idea was to lend each chunk its neighbours, and to carry a total for each kind of function. That needs a rule for each aggregate, and fails for a frame or a group of peers that is larger than memory.
+But states merge exactly, so one tree of states over the edges of a chunk's frames serves every aggregate and every frame.
+
+| four workers of one thread and 256 MiB, on three busy cores; one run each | even keys | one key has half |
+| --- | --- | --- |
+| the left join | 4.0 s | 3.9 s; 3.7 s if it is NULL |
+| `median` | 2.3 s | 10.0 s |
+| `row_number`; `lag`; `first_value` | | 6.2; 6.4; 7.0 s |
+| a running sum; a `RANGE` frame; `ROWS 1000 PRECEDING` | | 10.5; 10.0; 11.4 s |
+
+A spilled partition is still one thread's work, at 0.4 to 0.8 µs a row. Left in memory are one group's list or text, which is a single value, and a window's `DISTINCT` aggregate over a moving frame, whose states do not merge.

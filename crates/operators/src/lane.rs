@@ -9,7 +9,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::{EdgeId, StageId};
 
 use crate::{
-    Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, coalesce::Coalescer, key_cache::Entries,
+    Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, Spill, coalesce::Coalescer, key_cache::Entries,
     layers::Layers, punctuation,
 };
 
@@ -145,6 +145,7 @@ pub struct Lane {
     bundle_bytes: Vec<(EdgeId, usize)>,
     relies_on_source: bool,
     keeps_batches_small: bool,
+    spill: Option<Arc<dyn Spill>>,
     source: SourceSpec,
     entries: Option<Entries>,
     /// See [`punctuation::places`].
@@ -172,6 +173,7 @@ impl Lane {
             bundle_bytes: Vec::new(),
             relies_on_source: false,
             keeps_batches_small: false,
+            spill: None,
             source,
             entries: None,
             punctuations: Arc::default(),
@@ -201,6 +203,11 @@ impl Lane {
     pub fn keep_batches_small(&mut self) {
         self.keeps_batches_small = true;
         self.readers.drop_coalescers();
+    }
+
+    /// Lets its sorts spill the rows for which they have no room.
+    pub fn spill_to(&mut self, spill: Arc<dyn Spill>) {
+        self.spill = Some(spill);
     }
 
     /// Lets its operators remember fixed keys. `lane` tells it from the stage's other lanes on this worker, and should
@@ -281,6 +288,7 @@ impl Lane {
             entries: self.entries.as_ref(),
             lasting,
             keeps_batches_small: self.keeps_batches_small,
+            spill: self.spill.as_ref(),
             outputs,
             question: &mut self.question,
             supervisor: &mut self.supervisor,
@@ -314,6 +322,7 @@ struct Ledger<'a> {
     entries: Option<&'a Entries>,
     lasting: &'a [Column],
     keeps_batches_small: bool,
+    spill: Option<&'a Arc<dyn Spill>>,
     outputs: &'a mut dyn Outbox,
     question: &'a mut Option<Question>,
     supervisor: &'a mut Supervisor,
@@ -415,6 +424,16 @@ impl Downstream<'_, '_> {
     /// See [`Lane::keep_batches_small`].
     pub fn keeps_batches_small(&self) -> bool {
         self.ledger.keeps_batches_small
+    }
+
+    /// See [`Lane::spill_to`].
+    pub fn spill(&self) -> Option<&Arc<dyn Spill>> {
+        self.ledger.spill
+    }
+
+    /// Whether an operator that holds so much had better spill.
+    pub fn lacks_room_for(&self, bytes: usize) -> bool {
+        self.spill().is_some_and(|spill| bytes > spill.room_bytes())
     }
 
     /// See [`Lane::allow_bundle`].

@@ -32,6 +32,7 @@ mod rowwise;
 mod send;
 mod sink_order;
 mod skipping;
+mod spill;
 mod top;
 mod unnest;
 mod waiting;
@@ -47,5 +48,6 @@ pub use relay_top_k::RelayTopK;
 pub use send::Destinations;
 pub use sink_order::SinkOrder;
 pub use skipping::{Decision, Pass, PassLane, Remainder, SharedBoxes, Skipper};
+pub use spill::{Block, Spill};
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -11,7 +11,7 @@ use baton_plan::{Expr, ExprKind};
 use parking_lot::Mutex;
 
 use crate::{
-    Result,
+    Block, Result,
     join::{Index, PackedRows},
 };
 
@@ -22,6 +22,8 @@ const LASTING_INDEXES: usize = 2;
 pub struct Part {
     schema: SchemaRef,
     batches: Vec<Batch>,
+    /// See [`Self::in_blocks`].
+    blocks: Vec<Box<dyn Block>>,
     /// The one that was asked for last comes last.
     indexes: Mutex<Vec<(IndexName, SharedIndex)>>,
     /// By the column that is their key.
@@ -42,7 +44,16 @@ impl Part {
     /// A part of these rows. Nothing is copied.
     pub fn new(schema: SchemaRef, mut batches: Vec<Batch>) -> Self {
         batches.retain(|batch| batch.rows() > 0);
-        Self { schema, batches, indexes: Mutex::default(), packed: Mutex::default() }
+        Self { schema, batches, blocks: Vec::new(), indexes: Mutex::default(), packed: Mutex::default() }
+    }
+
+    /// A part that is only for a lane's join, which loads one of these at a time. None is empty.
+    pub fn in_blocks(schema: SchemaRef, blocks: Vec<Box<dyn Block>>) -> Self {
+        Self { blocks, ..Self::new(schema, Vec::new()) }
+    }
+
+    pub(crate) fn blocks(&self) -> &[Box<dyn Block>] {
+        &self.blocks
     }
 
     /// Its columns.

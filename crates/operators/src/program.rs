@@ -11,7 +11,7 @@ use crate::{
     cluster,
     coalesce::{Coalescer, Read, read_by, read_by_either, read_through},
     join::{
-        Join, JoinSpec,
+        JoinSpec,
         fetch::{Fetch, FetchSpec},
     },
     lane::{Node, Operation, Readers, SourceSpec},
@@ -289,7 +289,7 @@ impl Compiler<'_> {
                 let spec = if has_fixed_keys { spec.with_fixed_keys(join, &plan.tables[*table]) } else { spec };
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;
-                Box::new(move |tables| Box::new(Join::new(spec.clone(), tables.lookups[lookup].clone())))
+                Box::new(move |tables| spec.start(tables.lookups[lookup].clone()))
             }
             Operator::Fetch(table, join, partitioning) => {
                 let spec = FetchSpec::new(pipe, join, partitioning, &self.plan.tables[*table].schema, kernels);

@@ -4,6 +4,7 @@
 //! has at most one match, which is the usual look-up, the left's columns are passed on as they are.
 
 mod bands;
+mod blocks;
 mod bloom_filter;
 mod consecutive;
 pub(crate) mod fetch;
@@ -23,7 +24,7 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
 use baton_plan::{Expr, ExprKind, JoinKind, Pipe, Role, Scope, Table, has_floats};
 
-use self::{fixed::FixedJoinSpec, pairs::Pairs};
+use self::{blocks::BlockJoin, fixed::FixedJoinSpec, pairs::Pairs};
 pub(crate) use self::{
     fixed::ranks,
     index::{Found, Index},
@@ -102,6 +103,22 @@ impl JoinSpec {
         Self { fixed: Some(fixed), ..self }
     }
 
+    /// The operator of one lane.
+    pub fn start(self: &Arc<Self>, right: Arc<Part>) -> Box<dyn Operation> {
+        match right.blocks() {
+            [] => Box::new(Join::new(self.clone(), right)),
+            _ => Box::new(BlockJoin::new(self.clone(), right)),
+        }
+    }
+
+    fn bind(&self, iteration: &Iteration) -> Result<()> {
+        self.condition.iter().chain([&self.left_key]).try_for_each(|evaluator| evaluator.bind(iteration))
+    }
+
+    fn index(&self, right: &Batch, iteration: &Iteration) -> Result<Index> {
+        Index::build(right, &self.right_key.evaluate_under_lock(right, iteration)?, self.kernels)
+    }
+
     /// Rows that have the same key, side by side.
     fn pairs(&self, left: &Batch, right: &Batch) -> Batch {
         let mut columns = [left.columns(), right.columns()].concat();
@@ -129,7 +146,7 @@ fn twins((left, right): &(Expr, Expr)) -> Option<(usize, usize)> {
     }
 }
 
-pub(crate) struct Join {
+struct Join {
     spec: Arc<JoinSpec>,
     right: Arc<Part>,
     index: Option<Arc<Index>>,
@@ -148,7 +165,7 @@ struct Matcher {
 }
 
 impl Join {
-    pub fn new(spec: Arc<JoinSpec>, right: Arc<Part>) -> Self {
+    fn new(spec: Arc<JoinSpec>, right: Arc<Part>) -> Self {
         let right_matched = if spec.keeps_right() { vec![false; right.rows()] } else { Vec::new() };
         Self {
             matcher: Matcher { spec: spec.clone(), right_matched },
@@ -164,11 +181,10 @@ impl Join {
         if let Some(index) = &self.index {
             return Ok(index.clone());
         }
-        let JoinSpec { right_key, right_exprs, kernels, .. } = &*self.spec;
+        let JoinSpec { right_exprs, kernels, .. } = &*self.spec;
         let name = IndexName { key: right_exprs.clone(), kernels: *kernels };
         let reuse = || self.spec.fixed.as_ref()?.index(&self.right, &next.entries()?);
-        let build = |rows: &Batch| Index::build(rows, &right_key.evaluate_under_lock(rows, next.iteration)?, *kernels);
-        let index = self.right.index_unless(name, reuse, build)?;
+        let index = self.right.index_unless(name, reuse, |rows| self.spec.index(rows, next.iteration))?;
         Ok(self.index.insert(index).clone())
     }
 
@@ -296,7 +312,7 @@ impl Matcher {
         self.emit_left(left, left_matched, next)
     }
 
-    /// Lists every pair of rows with one key, a batch at a time.
+    /// `matches` has the right rows that each left row may match.
     fn push_repeated(
         &mut self,
         left: Batch,
@@ -305,18 +321,54 @@ impl Matcher {
         next: &mut Downstream,
     ) -> Result<()> {
         let mut left_matched = vec![false; left.rows()];
+        self.try_pairs(&left, right, matches.zip(0..), &mut left_matched, next)?;
+        if self.spec.kind == JoinKind::Inner { Ok(()) } else { self.emit_left(left, left_matched.into(), next) }
+    }
+
+    /// Tries stretches of right rows, each with a left row. Those ascend. A join that only asks whether there is a match tries
+    /// one right row for each, and then ever more for those that still have none.
+    fn try_pairs(
+        &mut self,
+        left: &Batch,
+        right: &Batch,
+        stretches: impl Iterator<Item = (Range<u32>, u32)>,
+        left_matched: &mut [bool],
+        next: &mut Downstream,
+    ) -> Result<()> {
+        if self.spec.gives_pairs() {
+            return self.try_all_pairs(left, right, stretches, left_matched, next);
+        }
+        let (mut open, mut step) = (Vec::from_iter(stretches), 1u32);
+        loop {
+            open.retain(|(rest, row)| !rest.is_empty() && !left_matched[*row as usize]);
+            if open.is_empty() {
+                return Ok(());
+            }
+            let tried = open.iter_mut().map(|(rest, row)| (take_front(rest, step), *row));
+            self.try_all_pairs(left, right, tried, left_matched, next)?;
+            step = step.saturating_mul(4);
+        }
+    }
+
+    /// A batch at a time.
+    fn try_all_pairs(
+        &mut self,
+        left: &Batch,
+        right: &Batch,
+        stretches: impl Iterator<Item = (Range<u32>, u32)>,
+        left_matched: &mut [bool],
+        next: &mut Downstream,
+    ) -> Result<()> {
         let mut pairs = Pairs::default();
-        for (mut matches, row) in matches.zip(0..) {
-            while !matches.is_empty() {
-                let end = matches.end.min(matches.start + (BATCH_ROWS - pairs.rows) as u32);
-                pairs.push(row, std::mem::replace(&mut matches.start, end)..end);
+        for (mut rest, row) in stretches {
+            while !rest.is_empty() {
+                pairs.push(row, take_front(&mut rest, (BATCH_ROWS - pairs.rows) as u32));
                 if pairs.rows == BATCH_ROWS {
-                    self.emit_pairs(&left, right, std::mem::take(&mut pairs), &mut left_matched, next)?;
+                    self.emit_pairs(left, right, std::mem::take(&mut pairs), left_matched, next)?;
                 }
             }
         }
-        self.emit_pairs(&left, right, pairs, &mut left_matched, next)?;
-        if self.spec.kind == JoinKind::Inner { Ok(()) } else { self.emit_left(left, left_matched.into(), next) }
+        self.emit_pairs(left, right, pairs, left_matched, next)
     }
 
     fn emit_pairs(
@@ -364,6 +416,13 @@ impl Matcher {
         }
     }
 
+    /// Gives the right rows that have had no match.
+    fn emit_right(&self, right: &Batch, matched: &[bool], next: &mut Downstream) -> Result<()> {
+        let alone = right.filter(&matched.iter().map(|matched| !matched).collect());
+        let left_columns = self.spec.schema.fields().len() - alone.columns().len();
+        next.emit(beside(&self.nulls(0..left_columns, alone.rows()), &alone))
+    }
+
     /// Rows of NULLs, for these columns of the result.
     fn nulls(&self, columns: std::ops::Range<usize>, rows: usize) -> Batch {
         Batch::new(columns.map(|at| Column::null(self.spec.schema.field(at).data_type(), rows)).collect(), rows)
@@ -372,7 +431,7 @@ impl Matcher {
 
 impl Operation for Join {
     fn bind(&self, iteration: &Iteration) -> Result<()> {
-        self.spec.condition.iter().chain([&self.spec.left_key]).try_for_each(|evaluator| evaluator.bind(iteration))
+        self.spec.bind(iteration)
     }
 
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {
@@ -402,9 +461,7 @@ impl Operation for Join {
             return Ok(());
         }
         let rows = self.index.as_ref().map_or_else(|| self.right.whole(), |index| index.rows.clone());
-        let alone = rows.filter(&self.matcher.right_matched.iter().map(|matched| !matched).collect());
-        let left_columns = self.spec.schema.fields().len() - alone.columns().len();
-        next.emit(beside(&self.matcher.nulls(0..left_columns, alone.rows()), &alone))
+        self.matcher.emit_right(&rows, &self.matcher.right_matched, next)
     }
 }
 
@@ -417,6 +474,13 @@ fn rows_at(rows: &Batch, ids: Vec<Id>) -> Batch {
     let is_stretch = ids[ids.len() - 1].wrapping_sub(ids[0]) as usize == ids.len() - 1
         && ids.iter().zip(&ids[1..]).fold(true, |all, (id, next)| all & (id + 1 == *next));
     if is_stretch { rows.slice(ids[0] as usize, ids.len()) } else { rows.take(&Selection::new(ids)) }
+}
+
+/// Takes at most so many rows off the front of `rest`.
+#[inline]
+fn take_front(rest: &mut Range<u32>, most: u32) -> Range<u32> {
+    let end = rest.end.min(rest.start.saturating_add(most));
+    std::mem::replace(&mut rest.start, end)..end
 }
 
 fn has_match(ids: &[Id]) -> BooleanBuffer {

@@ -3,6 +3,7 @@
 
 mod buckets;
 mod digits;
+mod external;
 mod packing;
 mod presorted;
 pub(crate) mod radix;
@@ -13,6 +14,7 @@ use baton_columns::{Column, Kernels, Selection, is_stored_as_ints};
 use baton_plan::has_floats;
 pub(crate) use buckets::Buckets;
 pub(crate) use digits::{Digits, Direction, batch_ordinals};
+pub(crate) use external::{ExternalSort, splitting_zeros};
 use packing::Packing;
 pub(crate) use presorted::{Presorted, changes_if_sorted};
 
@@ -41,6 +43,12 @@ impl Order {
     }
 
     pub fn into_rows(self) -> Vec<u32> {
+        self.rows
+    }
+
+    /// The same, with rows that tie in the order of their numbers.
+    pub fn into_stable_rows(mut self) -> Vec<u32> {
+        self.ties.iter().for_each(|tie| self.rows[tie.places.clone()].sort_unstable());
         self.rows
     }
 

@@ -52,7 +52,7 @@ impl Frames {
 
 /// A start is the first row inside the frame, and an end the first one past it.
 #[derive(Clone, Copy, PartialEq)]
-enum Side {
+pub(super) enum Side {
     Start = 0,
     End = 1,
 }
@@ -64,21 +64,34 @@ fn edges(
     layout: &Layout,
     key: Option<&RangeKey>,
 ) -> Result<Vec<u32>, EvalError> {
-    let (offset, is_ahead) = match bound {
-        WindowFrameBound::CurrentRow => return Ok(counted(units, 0, side, layout)),
-        WindowFrameBound::Preceding(offset) => (offset, false),
-        WindowFrameBound::Following(offset) => (offset, true),
+    match (steps(units, bound)?, key) {
+        (Some(0..), _) if bound.is_unbounded() => Ok(layout.partitions.ends().to_vec()),
+        (Some(_), _) if bound.is_unbounded() => Ok(layout.partitions.starts().to_vec()),
+        (Some(steps), _) => Ok(counted(units, steps, side, layout)),
+        (None, Some(key)) => measured(key, bound, side, layout),
+        (None, None) => Err(EvalError::Invalid("RANGE with an offset needs one ORDER BY column".into())),
+    }
+}
+
+/// How many rows, or groups of peers, a bound is ahead of each row. `None` if it is [`measured`].
+pub(super) fn steps(units: WindowFrameUnits, bound: &WindowFrameBound) -> Result<Option<i64>, EvalError> {
+    let Some((offset, is_ahead)) = offset_of(bound) else { return Ok(Some(0)) };
+    let count = match units {
+        _ if offset.is_null() => None,
+        WindowFrameUnits::Range => return Ok(None),
+        _ => cast(&offset.to_array()?, &DataType::Int64)?.as_primitive::<Int64Type>().iter().flatten().next(),
     };
-    if offset.is_null() {
-        return Ok(if is_ahead { layout.partitions.ends() } else { layout.partitions.starts() }.to_vec());
+    let count = count.unwrap_or(i64::MAX).min(u32::MAX.into());
+    Ok(Some(if is_ahead { count } else { -count }))
+}
+
+/// With whether it is ahead.
+fn offset_of(bound: &WindowFrameBound) -> Option<(&ScalarValue, bool)> {
+    match bound {
+        WindowFrameBound::CurrentRow => None,
+        WindowFrameBound::Preceding(offset) => Some((offset, false)),
+        WindowFrameBound::Following(offset) => Some((offset, true)),
     }
-    if units == WindowFrameUnits::Range {
-        let key = key.ok_or_else(|| EvalError::Invalid("RANGE with an offset needs one ORDER BY column".into()))?;
-        return measured(key, offset, is_ahead, side, layout);
-    }
-    let count = cast(&offset.to_array()?, &DataType::Int64)?;
-    let count = count.as_primitive::<Int64Type>().iter().flatten().next().unwrap_or(i64::MAX).min(u32::MAX.into());
-    Ok(counted(units, if is_ahead { count } else { -count }, side, layout))
 }
 
 /// The edge that is `steps` rows, or groups of peers, from each row.
@@ -99,14 +112,14 @@ fn counted(units: WindowFrameUnits, steps: i64, side: Side, layout: &Layout) -> 
     }
 }
 
-/// The edge at which the key differs from each row's by `offset`. The NULLs have their peers for neighbours.
-fn measured(
+/// The edge at which the key differs from each row's by the offset of `bound`. The NULLs have their peers for neighbours.
+pub(super) fn measured(
     key: &RangeKey,
-    offset: &ScalarValue,
-    is_ahead: bool,
+    bound: &WindowFrameBound,
     side: Side,
     layout: &Layout,
 ) -> Result<Vec<u32>, EvalError> {
+    let (offset, is_ahead) = offset_of(bound).expect("it is not counted");
     let (offset, adds) = (offset.to_array()?, is_ahead != key.options.descending);
     if let Some(edges) = merged(key, &offset, is_ahead, side, layout) {
         return Ok(edges);

@@ -5,6 +5,7 @@ mod layered;
 mod layout;
 mod pieces;
 mod position;
+mod spilled;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use self::{
     frame::{Frames, RangeKey},
     layout::Layout,
     pieces::{Held, Piece},
+    spilled::Spilled,
 };
 use crate::{
     Result,
@@ -35,6 +37,8 @@ pub(crate) struct WindowSpec {
     window: baton_plan::Window,
     partition_by: Evaluator,
     order_by: Evaluator,
+    /// The keys of both.
+    keys: Evaluator,
     /// The arguments of each call.
     arguments: Vec<Evaluator>,
     is_streaming: bool,
@@ -50,6 +54,7 @@ impl WindowSpec {
             window: window.clone(),
             partition_by: evaluator(window.partition_by.iter().collect()),
             order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()).lazy(),
+            keys: evaluator(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).collect()),
             arguments: window.calls.iter().map(|call| evaluator(call.function.arguments())).collect(),
             is_streaming,
             takes_layers: is_streaming && kernels == Kernels::Fast && window.suits_layers(),
@@ -113,8 +118,7 @@ impl WindowSpec {
         let partitions = order.changes();
         order.refine(order_by.iter().cloned().zip(self.window.order_by.iter().map(Direction::of)))?;
         let layout = Layout::new(partitions, order.changes());
-        // Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
-        if !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(WindowCall::tells_peers_apart) {
+        if self.breaks_ties() {
             let tie_breakers = || self.window.tie_breakers.iter().map(|&position| piece.rows.column(position));
             order.refine(tie_breakers().map(|column| (column.clone(), Direction::ASCENDING)))?;
             if order.has_ties() {
@@ -130,6 +134,18 @@ impl WindowSpec {
         Ok((order.into_selection(), layout))
     }
 
+    /// Even with no column left to break a tie, peers may differ in the sign of a zero among their keys.
+    fn breaks_ties(&self) -> bool {
+        !self.window.tie_breakers.is_empty() || self.window.calls.iter().any(WindowCall::tells_peers_apart)
+    }
+
+    /// `values` are those of the first key of the order.
+    fn range_key(&self, values: &Column) -> Result<RangeKey> {
+        let key = &self.window.order_by[0];
+        let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
+        Ok(RangeKey { values: values.to_arrow()?, options, kernels: self.kernels })
+    }
+
     /// `arguments` and `first_key` are in the window's order, and so is the result.
     fn compute(
         &self,
@@ -139,11 +155,7 @@ impl WindowSpec {
         layout: &Layout,
     ) -> Result<Column> {
         let frames = || {
-            let key = first_key.zip(self.window.order_by.first()).filter(|_| frame::measures_values(&call.frame));
-            let key = key.map(|(column, key)| {
-                let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-                column.to_arrow().map(|values| RangeKey { values, options, kernels: self.kernels })
-            });
+            let key = first_key.filter(|_| frame::measures_values(&call.frame)).map(|key| self.range_key(key));
             Frames::new(&call.frame, layout, key.transpose()?.as_ref())
         };
         let results = match &call.function {
@@ -170,13 +182,7 @@ impl WindowSpec {
                 self.aggregate(call, &frames, values, None)?
             }
         };
-        Ok(match results.ints() {
-            _ if *results.data_type() == call.data_type => results,
-            Some(ints) if call.data_type == arrow::datatypes::DataType::UInt64 => {
-                Column::from_ints(call.data_type.clone(), ints.clone(), None)
-            }
-            _ => Column::from_arrow(&arrow::compute::cast(&results.to_arrow()?, &call.data_type)?),
-        })
+        typed(results, call)
     }
 
     fn aggregate(
@@ -203,16 +209,28 @@ impl WindowSpec {
     }
 }
 
+fn typed(results: Column, call: &WindowCall) -> Result<Column> {
+    Ok(match results.ints() {
+        _ if *results.data_type() == call.data_type => results,
+        Some(ints) if call.data_type == arrow::datatypes::DataType::UInt64 => {
+            Column::from_ints(call.data_type.clone(), ints.clone(), None)
+        }
+        _ => Column::from_arrow(&arrow::compute::cast(&results.to_arrow()?, &call.data_type)?),
+    })
+}
+
 pub(crate) struct Window {
     spec: Arc<WindowSpec>,
     rows: Held,
     /// The only batch so far, which may need no sort if a punctuation comes next.
     first: Option<Batch>,
+    /// Once there are too many to hold, all rows go here.
+    spilled: Option<Spilled>,
 }
 
 impl Window {
     pub fn new(spec: Arc<WindowSpec>) -> Self {
-        Self { rows: spec.hold(), spec, first: None }
+        Self { rows: spec.hold(), spec, first: None, spilled: None }
     }
 
     fn hold(&mut self, batch: Option<Batch>, iteration: &Iteration) -> Result<()> {
@@ -229,16 +247,24 @@ impl Operation for Window {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
+        if self.spilled.is_some() {
+            return Spilled::add(&mut self.spilled, &self.spec, &batch, next);
+        }
         if self.spec.is_streaming && self.spec.kernels == Kernels::Fast && self.first.is_none() && self.rows.is_empty()
         {
             self.first = Some(batch);
             return Ok(());
         }
-        self.hold(Some(batch), next.iteration)
+        self.hold(Some(batch), next.iteration)?;
+        if next.lacks_room_for(self.rows.sorting_bytes()) && self.spec.can_spill() {
+            let mut held = std::mem::replace(&mut self.rows, self.spec.hold()).into_batches();
+            held.try_for_each(|rows| Spilled::add(&mut self.spilled, &self.spec, &rows, next))?;
+        }
+        Ok(())
     }
 
     fn held_bytes(&self) -> usize {
-        self.rows.sorting_bytes()
+        self.rows.sorting_bytes() + self.spilled.as_ref().map_or(0, Spilled::held_bytes)
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
@@ -249,11 +275,14 @@ impl Operation for Window {
             return next.emit(results).map(|()| true);
         }
         self.hold(None, next.iteration)?;
-        let is_due = self.spec.is_streaming && self.rows.is_worth_a_piece();
+        let is_due = self.spec.is_streaming && (self.rows.is_worth_a_piece() || self.spilled.is_some());
         if is_due { self.finish(next).map(|()| true) } else { Ok(false) }
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
+        if let Some(spilled) = self.spilled.take() {
+            return spilled.finish(&self.spec, next);
+        }
         self.hold(None, next.iteration)?;
         let rows = std::mem::replace(&mut self.rows, self.spec.hold());
         rows.into_pieces(|piece| self.spec.give(piece, next))

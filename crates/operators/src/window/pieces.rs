@@ -70,6 +70,11 @@ impl Held {
         2 * self.bytes + 32 * self.rows
     }
 
+    /// The rows as they came.
+    pub fn into_batches(self) -> impl Iterator<Item = Batch> {
+        self.batches.into_iter().map(|batch| batch.project(&Vec::from_iter(0..batch.columns().len() - 1)))
+    }
+
     /// Gives every row to `take`, once.
     pub fn into_pieces(self, mut take: impl FnMut(Piece) -> Result<()>) -> Result<()> {
         let Self { partitions, batches, is_clustered, rows, bytes, kernels } = self;

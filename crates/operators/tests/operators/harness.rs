@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use baton_columns::{Batch, Iteration, Kernels, RuleCache};
-use baton_operators::{Lane, Output, Part, Program};
+use baton_operators::{Block, Lane, Output, Part, Program, Spill};
 use baton_plan::*;
-use rand::rngs::StdRng;
+use rand::{Rng, rngs::StdRng};
 
 use crate::table::{Row, Table, rows_of, schema};
 
@@ -19,6 +19,32 @@ struct NoRules;
 impl PredicateParser for NoRules {
     fn parse(&self, text: &str, _: &Arc<[ScopeColumn]>) -> Result<Expr, EvalError> {
         Err(EvalError::Invalid(format!("cannot read `{text}`")))
+    }
+}
+
+/// A block that stays in memory.
+pub struct Loaded(pub Batch);
+
+impl Block for Loaded {
+    fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    fn load(&self) -> Result<Batch, EvalError> {
+        Ok(self.0.clone())
+    }
+}
+
+/// Leaves an operator so many bytes.
+struct Room(usize);
+
+impl Spill for Room {
+    fn room_bytes(&self) -> usize {
+        self.0
+    }
+
+    fn put(&self, rows: Batch) -> Result<Box<dyn Block>, EvalError> {
+        Ok(Box::new(Loaded(Batch::decode_spilled(rows.encode_to_spill()).unwrap())))
     }
 }
 
@@ -131,7 +157,7 @@ impl Chain {
         Ok(self.batches(kernels, batches)?.iter().flat_map(rows_of).collect())
     }
 
-    /// The result of each kind of kernel, each given the rows in another way. They must agree to the last bit.
+    /// The result of each kind of kernel, each given the rows in another way, and of a lane that must spill. They must agree to the last bit.
     pub fn agreed_rows(&self, random: &mut StdRng, table: &Table) -> Result<Vec<Row>, EvalError> {
         let [fast, plain] = KERNELS.map(|kernels| self.rows(kernels, table.batches(random)));
         let bits = |rows: &[Row]| {
@@ -142,6 +168,12 @@ impl Chain {
             lines
         };
         assert_eq!(fast.as_deref().map(bits).ok(), plain.as_deref().map(bits).ok());
+        if matches!(self.operators[..], [Operator::Top(_) | Operator::Window(_)]) {
+            let (mut lane, batches) = (self.lane(KERNELS[random.random_range(0..2)]), table.batches(random));
+            lane.spill_to(Arc::new(Room(table.rows.len() * random.random_range(4..100))));
+            let rows = |outputs: Vec<Output>| Vec::from_iter(outputs.iter().flat_map(|output| rows_of(&output.batch)));
+            assert_eq!(fast.as_deref().map(bits).ok(), run(lane, batches).map(rows).as_deref().map(bits).ok());
+        }
         fast
     }
 }

@@ -5,14 +5,14 @@ use arrow::{
     datatypes::DataType,
 };
 use baton_columns::{BATCH_ROWS, Batch, Column, Kernels};
-use baton_operators::Part;
+use baton_operators::{Block, Part};
 use baton_plan::{Expr, ExprKind, Join, JoinKind, Operator};
 use datafusion_expr::Operator as Binary;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     fetch,
-    harness::{Chain, KERNELS},
+    harness::{Chain, KERNELS, Loaded},
     model::{self, assert_same_rows},
     table::{Row, Table, any_types, for_seeds, null, schema},
 };
@@ -29,6 +29,12 @@ fn binary(left: Expr, operator: Binary, right: Expr, data_type: DataType) -> Exp
 fn chain(random: &mut StdRng, left: &Table, right: &Table, join: Join) -> Chain {
     let types = [&left.types[..], &right.types].concat();
     Chain { types, lookups: vec![right.part(random)], ..Chain::new(vec![Operator::Join(0, join)]) }
+}
+
+/// The same, with each batch of the right side as a block.
+fn in_blocks(chain: Chain) -> Chain {
+    let blocks = chain.lookups[0].batches().iter().map(|batch| Box::new(Loaded(batch.clone())) as Box<dyn Block>);
+    Chain { lookups: vec![Arc::new(Part::in_blocks(chain.lookups[0].schema().clone(), blocks.collect()))], ..chain }
 }
 
 /// Joins on all columns but the last, and perhaps on the left's last being less than the right's.
@@ -61,7 +67,9 @@ fn check(random: &mut StdRng, left: &Table, right: &Table) {
     }
     let keys = left.columns(0..last).into_iter().zip(right.columns(0..last)).collect();
     let join = Join { kind, keys, nulls_match, condition: condition.clone(), is_subquery: false, domain: vec![] };
-    assert_same_rows(chain(random, left, right, join.clone()).agreed_rows(random, left).unwrap(), want.clone());
+    let whole = chain(random, left, right, join.clone());
+    assert_same_rows(whole.agreed_rows(random, left).unwrap(), want.clone());
+    assert_same_rows(in_blocks(whole).agreed_rows(random, left).unwrap(), want.clone());
     for kernels in KERNELS.into_iter().filter(|_| last > 0 && !kind.keeps_right_rows()) {
         assert_same_rows(fetch::rows(random, kernels, left, right, &join), want.clone());
     }

@@ -241,3 +241,43 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
         });
     }
 }
+
+/// The model has none of these, so the three ways to compute them are only compared with each other.
+#[test]
+fn skipped_nulls_and_distinct_peers() {
+    for_seeds(300, |random| {
+        let table = Table::random(random, vec![DataType::Boolean, DataType::Int64, DataType::Int64], 120);
+        let (key, value, steps) = (table.column(1), table.column(2), *[-2, -1, 1, 3].choose(random).unwrap());
+        let count = AggregateCall {
+            function: AggregateFunction::COUNT,
+            arguments: vec![key.clone()],
+            distinct: true,
+            data_type: DataType::Int64,
+        };
+        let condition = table.column(0);
+        let functions = [
+            WindowFunction::Shift { value: value.clone(), offset: steps, default: key.clone(), ignores_nulls: true },
+            WindowFunction::NthValue { value, position: steps, ignores_nulls: true },
+            WindowFunction::Guarded {
+                call: AggregateCall { distinct: false, ..count.clone() },
+                least_rows: 2,
+                condition,
+            },
+            WindowFunction::Aggregate(count),
+        ];
+        let call = |function| WindowCall {
+            function,
+            frame: any_frame(random, Some(&DataType::Int64)),
+            data_type: DataType::Int64,
+        };
+        let window = Window {
+            calls: functions.map(call).into(),
+            partition_by: table.columns(0..random.random_range(0..2)),
+            order_by: vec![SortKey { value: key, descending: random.random(), nulls_first: random.random() }],
+            tie_breakers: vec![0, 2],
+            ..Default::default()
+        };
+        let rows = Chain::new(vec![Operator::Window(window)]).agreed_rows(random, &table).unwrap();
+        assert_eq!(rows.len(), table.rows.len());
+    });
+}

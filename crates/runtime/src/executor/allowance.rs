@@ -1,6 +1,6 @@
 //! What keeps one run from taking a worker's threads, memory or disk from the others.
 //!
-//! Rows at rest can go to disk, but what an operator holds cannot, and no estimate foresees an exploding join. So lanes
+//! Rows at rest can go to disk, but most of what an operator holds cannot, and no estimate foresees an exploding join. So lanes
 //! say what they hold as they go. A run that needs more than the worker has is paused, and the worker lives.
 //! What no claim covers is still charged to the run's account, which the worker stops as a last defence.
 

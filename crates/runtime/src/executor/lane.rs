@@ -206,10 +206,12 @@ impl Slot {
     }
 
     fn lane(&self, part: usize, outputs: &mut StepOutbox) -> Result<Lane, Fault> {
-        let lookups = self.lookups.iter().map(|parts| &parts[part % parts.len()]);
-        let supervisor = self.opened.executor.supervisor(lookups.clone().map(|part| part.loading_bytes()).sum())?;
-        let lookups = lookups.map(|part| part.load()).collect::<Result<_, _>>()?;
         let Opened { executor, iteration, version, .. } = &*self.opened;
+        let lookups = Vec::from_iter(self.lookups(part));
+        let whole = lookups.iter().filter(|(_, blocks)| blocks.is_none());
+        let supervisor = executor.supervisor(whole.map(|(rows, _)| rows.loading_bytes()).sum())?;
+        let lookups = lookups.into_iter().map(|(rows, blocks)| blocks.map_or_else(|| rows.load(), Ok));
+        let lookups = lookups.collect::<Result<_, _>>()?;
         let unwanted = if *version == BEFORE_LOOP { self.unwanted_edges() } else { Vec::new() };
         let mut lane = executor.program.fetching_lane(
             self.stage,
@@ -219,6 +221,7 @@ impl Slot {
             &unwanted,
             Box::new(supervisor),
         );
+        lane.spill_to(executor.lane_spill());
         if self.has_lasting_source {
             lane.rely_on_source();
         }

@@ -48,6 +48,7 @@ mod restore;
 mod scan;
 mod sink;
 mod skipping;
+mod spill;
 mod splits;
 mod stage;
 mod statistics;

@@ -43,7 +43,7 @@ const LEAST_TABLES_DIVISOR: u64 = 16;
 /// A lane that reads an input holds its pages, and rows for every shard. It may take a third of this.
 const READER_BYTES: u64 = 48 << 20;
 /// A join keeps its table's rows once more, in one piece, and an index.
-const LOOKUP_WEIGHT: u64 = 3;
+pub(crate) const LOOKUP_WEIGHT: u64 = 3;
 /// The rows of a checkpoint stay in memory while the tables' budget is no fuller than this.
 const SAVED_ROWS_PERCENT: u64 = 25;
 
@@ -62,6 +62,9 @@ impl Keeping {
 
     /// For the rows of a prepared table that no join looks up.
     pub const PREPARED: Self = Self { up_to_percent: 75, weight: 1 };
+
+    /// For the rows that an operator has no room for. It needs half of the budget to work on them.
+    pub const OVERFLOW: Self = Self { up_to_percent: 50, weight: 1 };
 
     /// For rows that must stay in memory.
     pub const RESIDENT: Self = Self { up_to_percent: u64::MAX, weight: 1 };

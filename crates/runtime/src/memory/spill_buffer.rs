@@ -73,14 +73,22 @@ impl SpillBuffer {
 
     /// The batch's own checksum finds damage on disk. That ends the epoch, and the rows are made again.
     pub fn load(&self) -> Result<Batch, Fault> {
+        if let Some(batch) = self.batch() {
+            return Ok(batch);
+        }
+        // A part is loaded whole, and a claim is not always refused when there is no room for it.
+        check_memory(self.bytes).map_err(EvalError::from)?;
+        self.read().map_err(Fault::RetryableFailure)
+    }
+
+    /// The same, for a caller that has room.
+    pub fn read(&self) -> Result<Batch, RetryableFailure> {
         let spilled = match &*self.place.lock() {
             Place::Memory { batch, .. } => return Ok(batch.clone()),
             Place::Disk(spilled, _) => spilled.clone(),
         };
-        // A part is loaded whole, and a claim is not always refused when there is no room for it.
-        check_memory(self.bytes).map_err(EvalError::from)?;
         let batch = spilled.read().ok().and_then(|bytes| Batch::decode_spilled(bytes.into()).ok());
-        batch.ok_or(Fault::RetryableFailure(RetryableFailure::DamagedSpill))
+        batch.ok_or(RetryableFailure::DamagedSpill)
     }
 
     /// Its rows have been written to disk, so it lets go of them, and so do the parts that it is in.
