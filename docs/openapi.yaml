@@ -13,7 +13,7 @@ info:
     another cluster, so a client that lives long should compare them.
 
     If a run reads data that the operator has restricted to groups, every request about it needs a token of those groups,
-    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB. The server closes a
+    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB, or 12 MiB for new runs and amendments. The server closes a
     connection that has been idle for 30 s. Every request that needs a token is written to the audit log.
 
     In rows, a float that is not a finite number is the text `NaN`, `Infinity` or `-Infinity`.
@@ -659,6 +659,7 @@ components:
           description: "Values for the workflow's `params`. A string is read as the type of its parameter's default, so a date is \"2024-02-29\"."
           type: object
           additionalProperties: {type: [boolean, number, string]}
+        models: {$ref: "#/components/schemas/SentModels"}
         owner: {type: string, description: A secured cluster goes by the token instead.}
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
     Query:
@@ -772,6 +773,7 @@ components:
         workflow: {type: [string, "null"], description: The text of another file.}
         params: {type: object, additionalProperties: {type: [boolean, number, string]}}
         state: {type: object, additionalProperties: {$ref: "#/components/schemas/GivenRows"}, description: By state table.}
+        models: {$ref: "#/components/schemas/SentModels"}
         refresh: {type: array, items: {type: string}, description: The inputs to fix anew.}
         deliver: {type: boolean, description: Whether its sinks go to their databases.}
         owner: {type: string}
@@ -783,6 +785,11 @@ components:
         table: {type: string}
         rows: {$ref: "#/components/schemas/GivenRows"}
         by: {type: string, description: A secured cluster goes by the token instead.}
+    SentModels:
+      type: object
+      description: By name. Each takes the place of the workflow's path for it, or of a fork's parent's model.
+      maxProperties: 64
+      additionalProperties: {type: string, description: "A model's file, which may be compressed with gzip, in Base64."}
     GivenRows:
       type: object
       description: The request may have 12 MiB.
@@ -799,6 +806,7 @@ components:
         workflow: {type: string}
         data: {type: string}
         values: {type: object, additionalProperties: {type: array}, description: By parameter. At most 256 combinations.}
+        models: {$ref: "#/components/schemas/SentModels"}
         deliver: {type: boolean}
         owner: {type: string}
         workers: {type: [integer, "null"]}

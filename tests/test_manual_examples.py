@@ -8,6 +8,7 @@ import re
 import lightgbm
 import pyarrow as pa
 import pyarrow.parquet as pq
+import xgboost
 import yaml
 from deltalake import write_deltalake
 from pyiceberg.catalog.rest import RestCatalog
@@ -115,7 +116,10 @@ def test_rules(cluster, tmp_path):
 def test_a_model(cluster, tmp_path):
     features = pa.concat_tables([CLAIMS] * 2).select([3, 4, 5]).to_pandas(strings_to_categorical=True)
     model = lightgbm.train({"verbose": -1, "num_threads": 1}, lightgbm.Dataset(features, [0, 1]), 1)
-    assert scored(cluster, tmp_path, "models:", {"models/fraud.txt": model.model_to_string()}) == [(1, 0.5)]
+    options = {"objective": "multi:softprob", "num_class": 2, "nthread": 1}
+    kinds = xgboost.train(options, xgboost.DMatrix(features, [0, 1], enable_categorical=True), 1)
+    files = {"models/fraud.txt": model.model_to_string(), "models/kinds.json": kinds.save_raw("json").decode()}
+    assert scored(cluster, tmp_path, "models:", files) == [(1, 0.5, [0.5, 0.5])]
 
 
 def test_the_options_of_a_csv_file(cluster, tmp_path):

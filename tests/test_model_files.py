@@ -226,3 +226,11 @@ def test_a_list_of_numbers_needs_no_option_if_only_one_feature_can_have_it(baton
     model.booster_.save_model(baton.file)
     baton.gives(model.predict_proba(rows)[:, 1], rows)
     baton.refuses("categories: [region]", rows.astype({"lines": int}))
+
+
+def test_a_boolean_beside_a_list_of_numbers_rounds_no_other_feature(baton):
+    frame, _ = claims(1, int)
+    rows = frame.assign(amount=frame.lines + 2.0**40, lines=frame.lines > 4)
+    model = lightgbm.LGBMRegressor(**LIGHT).fit(rows, frame.lines + frame.region.astype(int))
+    model.booster_.save_model(baton.file)
+    baton.gives(model.predict(rows), rows)

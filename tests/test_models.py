@@ -36,8 +36,15 @@ def claims(rows, seed):
     return frame, (signal + draw.normal(0, 1, rows) > 3).astype(float)
 
 
-def with_lightgbm(path, rounds=12, **options):
+def labelled(options):
     frame, label = claims(4000, 1)
+    if "num_class" in options:
+        return frame, (label + frame.is_new + (frame.channel == "web")) % options["num_class"]
+    return frame, np.stack([label, frame.is_new], axis=1) if "multi_strategy" in options else label
+
+
+def with_lightgbm(path, rounds=12, **options):
+    frame, label = labelled(options)
     options = {"objective": "binary", "verbose": -1, "num_threads": 1, "min_data_per_group": 5} | options
     model = lightgbm.train(options, lightgbm.Dataset(frame, label + (options["objective"] == "gamma")), rounds)
     model.save_model(path)
@@ -45,12 +52,14 @@ def with_lightgbm(path, rounds=12, **options):
 
 
 def with_xgboost(path, **options):
-    frame, label = claims(4000, 1)
+    frame, label = labelled(options)
     options = {"objective": "binary:logistic", "nthread": 1} | options
     label += options["objective"] in ("reg:gamma", "survival:cox")
-    model = xgboost.train(options, xgboost.DMatrix(frame, label, enable_categorical=True), 12)
+    # Leaves with several values do not go with categories.
+    columns = frame.columns.drop(["channel", "region"] * (options.get("multi_strategy") == "multi_output_tree"))
+    model = xgboost.train(options, xgboost.DMatrix(frame[columns], label, enable_categorical=True), 12)
     path.write_bytes(model.save_raw("json"))
-    return lambda rows: model.predict(xgboost.DMatrix(rows, enable_categorical=True))
+    return lambda rows: model.predict(xgboost.DMatrix(rows[columns], enable_categorical=True))
 
 
 def workflow(folder, steps, models, **more):
@@ -108,6 +117,83 @@ def test_a_prediction_is_the_librarys_own(train, kinds, rows, run_every_way, tmp
         np.testing.assert_allclose(predictions(out, f"of_{name}"), want, rtol=1e-6, atol=1e-6, err_msg=str(options))
 
 
+SEVERAL_OF_LIGHTGBM = [
+    {},
+    {"objective": "multiclass", "num_class": 4},
+    {"objective": "multiclassova", "num_class": 3, "sigmoid": 0.6},
+    {"objective": "multiclass", "num_class": 3, "boosting": "rf", "bagging_fraction": 0.5, "bagging_freq": 1},
+]
+SEVERAL_OF_XGBOOST = [
+    {},
+    {"objective": "multi:softprob", "num_class": 4},
+    {"objective": "multi:softprob", "num_class": 2, "num_parallel_tree": 3, "subsample": 0.5, "base_score": 0.5},
+    {"objective": "multi:softprob", "num_class": 3, "booster": "dart", "rate_drop": 0.3},
+    {"objective": "multi:softprob", "num_class": 3, "multi_strategy": "multi_output_tree"},
+    {"objective": "reg:quantileerror", "quantile_alpha": [0.1, 0.5, 0.9]},
+    {"multi_strategy": "one_output_per_tree"},
+    {"objective": "reg:squarederror", "multi_strategy": "multi_output_tree"},
+]
+
+
+@pytest.mark.parametrize(("train", "kinds"), [(with_lightgbm, SEVERAL_OF_LIGHTGBM), (with_xgboost, SEVERAL_OF_XGBOOST)])
+def test_all_outputs_are_the_librarys_own_with_features_by_name(train, kinds, rows, run_every_way, tmp_path):
+    wanted = {f"m{n}": train(tmp_path / f"m{n}", **options)(rows) for n, options in enumerate(kinds)}
+    steps = {f"of_{name}": f"SELECT id, predict_all({name}) AS p FROM t" for name in wanted}
+    steps["second"] = f"SELECT id, predict_all(m1, {FEATURES})[2] AS p FROM t"
+    out = run_every_way(workflow(tmp_path, steps, {name: name for name in wanted}), tmp_path)
+    for (name, want), options in zip(wanted.items(), kinds, strict=True):
+        got = np.stack(predictions(out, f"of_{name}"))
+        np.testing.assert_allclose(got, want.reshape(len(rows), -1), rtol=1e-6, atol=1e-6, err_msg=str(options))
+    np.testing.assert_allclose(predictions(out, "second"), wanted["m1"][:, 1], atol=1e-6)
+
+
+def test_features_are_found_by_name_in_any_clause(rows, cluster, tmp_path):
+    want, others = with_lightgbm(tmp_path / "m")(rows), FEATURES.removeprefix("amount, ")
+    same = [
+        f'SELECT id, predict(m) AS p FROM (SELECT {others}, id, amount AS "AMOUNT" FROM t)',
+        'SELECT id, predict(m) AS p FROM (SELECT 1 AS "Amount", * FROM t)',
+        "SELECT id, predict(m) AS p FROM t JOIN (SELECT id, items FROM t) USING (id, items)",
+        "SELECT id, (SELECT predict(m)) AS p FROM t",
+        "SELECT id, max(predict(m)) AS p FROM t GROUP BY id",
+        "SELECT id, predict(m) AS p FROM t GROUP BY ALL",
+        "SELECT id, predict(m) AS p FROM t GROUP BY id, predict(m)",
+        "SELECT id, sum(predict(m)) OVER (PARTITION BY id ORDER BY predict(m)) AS p FROM t",
+        "SELECT id, unnest(predict_all(m)) AS p, 0 AS amount FROM t",
+    ]
+    steps = {f"s{number}": query for number, query in enumerate(same)}
+    steps["top"] = "SELECT id, id AS p FROM t WHERE predict(m) < 0.9 ORDER BY predict(m) DESC, id LIMIT 20"
+    steps["none"] = "SELECT id, predict_all(m) AS p FROM t WHERE id % 2 = 2"
+    cluster.run(workflow(tmp_path, steps, {"m": "m"}), tmp_path, out := tmp_path / "out")
+    for number, query in enumerate(same):
+        np.testing.assert_allclose(predictions(out, f"s{number}"), want, atol=1e-6, err_msg=query)
+    top = np.argsort(-np.where(want < 0.9, want, 0), kind="stable")[:20]
+    assert list(predictions(out, "top")) == sorted(top) and not len(predictions(out, "none"))
+
+
+@pytest.mark.parametrize("train", [with_lightgbm, with_xgboost])
+def test_a_missing_or_ambiguous_feature_is_refused_by_name(train, rows, tmp_path):
+    train(tmp_path / "m")
+    for source, cause in [
+        ("(SELECT * EXCLUDE (age) FROM t)", "no column for the feature `age` of the model `m`"),
+        ("(SELECT * EXCLUDE (age, region) FROM t)", "the features `age`, `region` of"),
+        ("t JOIN (SELECT id, age FROM t) u USING (id)", "`age` of the model `m` could be `t.age` or `u.age`"),
+        ("(SELECT * FROM t, (SELECT 1 AS age)) u", "could be `u.age` or `u.age:1`"),
+        ('(SELECT * EXCLUDE (age), 1 AS "Age", 2 AS "AGE" FROM t) u', "could be `u.Age` or `u.AGE`"),
+        ("(SELECT * REPLACE ('old' AS age) FROM t)", "a number as feature 3 (`age`)"),
+    ]:
+        assert cause in refusal(tmp_path, f"SELECT id, predict(m) AS p FROM {source}")
+    function = {"risk": {"args": ["amount"], "sql": "predict(m)"}}
+    assert "a function has no FROM" in refusal(tmp_path, "SELECT id, risk(1) AS p FROM t", functions=function)
+
+    numbers, label = rows[["amount", "age"]], rows.is_new
+    library = lightgbm.LGBMRegressor(verbose=-1) if train is with_lightgbm else xgboost.XGBRegressor()
+    twins = numbers.set_axis(["age", "Age"], axis=1)
+    for features, cause in [(numbers.to_numpy(), "have no names"), (twins, "the feature `Age`")]:
+        fitted = library.set_params(n_estimators=1, n_jobs=1).fit(features, label)
+        (fitted.booster_ if train is with_lightgbm else fitted).save_model(tmp_path / "m.json")
+        assert cause in refusal(tmp_path, "SELECT id, predict(m) AS p FROM t", "m.json")
+
+
 @pytest.mark.parametrize("per_round", [1, 3])
 def test_a_model_that_stopped_early_predicts_as_the_class_that_saved_it(per_round, rows, cluster, tmp_path):
     with_xgboost(tmp_path / "m.json", num_parallel_tree=per_round, subsample=0.5)
@@ -149,8 +235,10 @@ def test_a_run_keeps_its_model_and_the_next_gets_the_new_one(rows, tmp_path):
             np.testing.assert_allclose(predictions(tmp_path / run, "s"), want, rtol=0, atol=1e-6)
 
 
-def refusal(folder, query=f"SELECT id, predict(m, {FEATURES}) AS p FROM t", path="m"):
-    checked = baton("check", workflow(folder, {"s": query}, {"m": path}), "--data", folder, "--json", check=False)
+def refusal(folder, query=f"SELECT id, predict(m, {FEATURES}) AS p FROM t", path="m", **more):
+    checked = baton(
+        "check", workflow(folder, {"s": query}, {"m": path}, **more), "--data", folder, "--json", check=False
+    )
     return json.loads(checked.stdout.splitlines()[0]).get("cause")
 
 
@@ -184,4 +272,4 @@ def test_a_wrong_call_or_file_is_refused(train, rows, tmp_path):
         refusal(tmp_path)
 
     train(tmp_path / "m", objective="multiclass" if train is with_lightgbm else "multi:softprob", num_class=2)
-    assert "several outputs" in refusal(tmp_path)
+    assert "has 2 outputs, and `predict` gives one" in refusal(tmp_path)

@@ -65,7 +65,7 @@ def test_floods_on_an_open_cluster(tmp_path):
 
 
 def test_a_body_that_is_too_large_gets_the_reason(cluster):
-    answer = request(cluster.nodes("worker")[0]["address"], "POST", "/v1/runs", body={"workflow": " " * (8 << 20)})
+    answer = request(cluster.nodes("worker")[0]["address"], "POST", "/v1/runs", body={"workflow": " " * (13 << 20)})
     assert answer.status == 400 and "at most" in answer.json["invalid"]
 
 

@@ -10,6 +10,7 @@ from typing import Any
 from ._command import Caller, answers, checked
 from ._errors import BatonError
 from ._files import Place, Value, as_file
+from ._models import Models, model_options
 from ._query import ask
 from ._rows import Rows
 from ._run import Run
@@ -50,6 +51,7 @@ class Cluster:
         data: Data,
         *,
         params: Mapping[str, Value] | None = None,
+        models: Models | None = None,
         id: str | None = None,
         workers: int | None = None,
     ) -> Run:
@@ -59,12 +61,13 @@ class Cluster:
         `s3://bucket/prefix`, or a dict from the inputs' paths to tables of Arrow, pandas or Polars.
         The same `id` again starts no second run. `workers` is how many to spread the run over.
         `params` gives some of the workflow's parameters other values than their defaults, as `--set` does.
+        `models` are sent along, by name: paths on this machine, or boosters or estimators of LightGBM or XGBoost.
         """
         given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]
         options += set_options(params)
-        with as_file(workflow) as file:
-            return Run(self._caller, Status.parse(*self._caller.new_runs("submit", *options, "--", file)))
+        with as_file(workflow) as file, model_options(models) as sent:
+            return Run(self._caller, Status.parse(*self._caller.new_runs("submit", *options, *sent, "--", file)))
 
     def sweep(
         self,
@@ -72,6 +75,7 @@ class Cluster:
         data: Data,
         values: Mapping[str, Sequence[Value]],
         *,
+        models: Models | None = None,
         id: str | None = None,
         workers: int | None = None,
         deliver: bool = False,
@@ -88,10 +92,9 @@ class Cluster:
                 raise BatonError(f"a sweep needs a list of one or more values for `{name}`")
             escaped = (setting(name, value).replace("\\", "\\\\").replace(",", "\\,") for value in listed)
             options.append(f"--set={name}={','.join(escaped)}")
-        with as_file(workflow) as file:
-            return Sweep(
-                [(it["params"], self.run(it["id"])) for it in self._caller.new_runs("sweep", *options, "--", file)]
-            )
+        with as_file(workflow) as file, model_options(models) as sent:
+            runs = self._caller.new_runs("sweep", *options, *sent, "--", file)
+        return Sweep([(it["params"], self.run(it["id"])) for it in runs])
 
     def sql(
         self,
@@ -138,24 +141,40 @@ def local(workers: int = 2) -> Iterator[Cluster]:
                 list(answers("down", f"--dir={folder}"))
 
 
-def check(workflow: Place | Mapping[str, Any], data: Data, *, params: Mapping[str, Value] | None = None) -> None:
+def check(
+    workflow: Place | Mapping[str, Any],
+    data: Data,
+    *,
+    params: Mapping[str, Value] | None = None,
+    models: Models | None = None,
+) -> None:
     """Raises the `WorkflowError` that a submission would. It needs no cluster."""
-    _examine("check", workflow, data, params)
+    _examine("check", workflow, data, params, models)
 
 
 def explain(
-    workflow: Place | Mapping[str, Any], data: Data, *, params: Mapping[str, Value] | None = None, workers: int = 4
+    workflow: Place | Mapping[str, Any],
+    data: Data,
+    *,
+    params: Mapping[str, Value] | None = None,
+    models: Models | None = None,
+    workers: int = 4,
 ) -> str:
     """The plan that so many workers would run. It needs no cluster."""
-    return str(_examine("explain", workflow, data, params, f"--workers={workers}")["plan"])
+    return str(_examine("explain", workflow, data, params, models, f"--workers={workers}")["plan"])
 
 
 def _examine(
-    verb: str, workflow: Place | Mapping[str, Any], data: Data, params: Mapping[str, Value] | None, *options: str
+    verb: str,
+    workflow: Place | Mapping[str, Any],
+    data: Data,
+    params: Mapping[str, Value] | None,
+    models: Models | None,
+    *options: str,
 ) -> dict[str, Any]:
     settings = set_options(params)
-    with as_file(workflow) as file, tempfile.TemporaryDirectory() as staging:
-        return checked(answers(verb, f"--data={data_root(data, staging)}", *settings, *options, "--", file))[0]
+    with as_file(workflow) as file, tempfile.TemporaryDirectory() as staging, model_options(models) as sent:
+        return checked(answers(verb, f"--data={data_root(data, staging)}", *settings, *sent, *options, "--", file))[0]
 
 
 def generate(folder: Place, claims: int, *, seed: int = 1) -> None:

@@ -10,6 +10,7 @@ import pyarrow as pa
 from ._command import Caller
 from ._errors import BatonError, RunError
 from ._files import Place, Value, as_file, state_options
+from ._models import Models, model_options
 from ._provenance import InputFile, Provenance
 from ._rows import Rows
 from ._status import Status
@@ -147,6 +148,7 @@ class Run:
         workflow: Place | Mapping[str, Any] | None = None,
         params: Mapping[str, Value] | None = None,
         state: Mapping[str, Any] | None = None,
+        models: Models | None = None,
         refresh: Sequence[str] = (),
         deliver: bool = False,
         id: str | None = None,
@@ -154,10 +156,11 @@ class Run:
         """A new run that goes on from a saved version of this one. `state` is by table; see `amend`."""
         with (
             state_options(state or {}) as given,
+            model_options(models) as sent,
             contextlib.nullcontext() if workflow is None else as_file(workflow) as file,
         ):
             options = _options(at=version, file=file, refresh=refresh, id=id, uid=self._uid) + set_options(params)
-            answers = self._caller.new_runs("fork", *options, *given, *["--deliver"] * deliver, "--", self.id)
+            answers = self._caller.new_runs("fork", *options, *given, *sent, *["--deliver"] * deliver, "--", self.id)
         return Run(self._caller, Status.parse(*answers))
 
     def amend(self, table: str, rows: Any, *, id: str | None = None) -> int:

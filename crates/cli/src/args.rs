@@ -7,10 +7,11 @@ use baton_client::Client;
 use baton_protocol::{
     checkpoint::{ID_RULE, is_valid_id},
     params::{Param, Params},
+    sent_models::SentModels,
     view::Submit,
 };
 
-use crate::{config, exposure::Insecure};
+use crate::{config, exposure::Insecure, model_files::ModelFiles};
 
 /// How long a command that does not follow a run tries to get an answer.
 pub const DEFAULT_TIMEOUT_S: u64 = 15;
@@ -63,6 +64,8 @@ pub struct Settings {
     /// Give one of the workflow's `params` another value than its default; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting, requires = "data")]
     set: Vec<(String, String)>,
+    #[command(flatten)]
+    pub models: ModelFiles,
 }
 
 /// What `--set` has given.
@@ -83,7 +86,7 @@ impl WorkflowArgs {
     pub fn load(&self, format: crate::show::Format) -> Result<Source> {
         let (file, workflow) = (self.file.display().to_string(), crate::workflow_file::read(&self.file, format)?);
         let data = baton_connectors::resolve_root(&self.data).map_err(|error| anyhow!("{error}; check --data"))?;
-        Ok(Source { file, workflow, data, params: params(&self.settings.set)? })
+        Ok(Source { file, workflow, data, params: params(&self.settings.set)?, models: self.settings.models.read()? })
     }
 }
 
@@ -96,6 +99,8 @@ pub struct Source {
     pub data: String,
     /// What `--set` has given.
     pub params: Params,
+    /// What `--model` has given.
+    pub models: SentModels,
 }
 
 impl Source {
@@ -111,6 +116,7 @@ impl Source {
             workflow: self.workflow.text.clone(),
             data: self.data.clone(),
             params: self.params.clone(),
+            models: self.models.clone(),
             owner: config::get().owner(),
             workers,
         }

@@ -12,6 +12,7 @@ mod interrupt;
 mod launch;
 mod local_path;
 mod logging;
+mod model_files;
 mod node;
 mod originals;
 mod quota;

@@ -15,7 +15,13 @@ pub fn read(path: &Path, format: Format) -> Result<Assembled> {
     let text = text_of(path).with_context(|| format!("cannot read the workflow {file}"))?;
     let beside = |name: &str| text_of(&path.with_file_name(name)).map_err(|error| error.to_string());
     Assembled::new(&text, beside).map_err(|diagnostic| {
-        let source = Source { file, workflow: text.into(), data: String::new(), params: Default::default() };
+        let source = Source {
+            file,
+            workflow: text.into(),
+            data: String::new(),
+            params: Default::default(),
+            models: Default::default(),
+        };
         show::diagnostics(&source, &[diagnostic], format)
     })
 }

@@ -48,6 +48,7 @@ mod source;
 mod split;
 mod store;
 
+pub use baton_models::MAX_MODEL_BYTES;
 pub use baton_types::InputSpec;
 pub use confine::{AllowedRoots, guard_links_into, is_allowed};
 pub use error::InputError;
@@ -70,6 +71,7 @@ pub use source::{
     delta::DELTA_LOG_TASK,
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
     kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, resume, use_kafka_clusters},
+    model::sent_model,
     table::pins::{files_stamp, list_logged, log_stamp, pin_objects},
 };
 pub use split::{Cut, Split, split, split_like};

@@ -123,7 +123,9 @@ impl Captor for Capturing<'_> {
             Some(Service::Run { id, table }) => {
                 self.of_run(input, id, table, sources).await.map(|(rows, version)| (rows, Some(version)))?
             }
-            Some(Service::Iceberg(_) | Service::Kafka(_)) | None => unreachable!("such an input is not captured"),
+            Some(Service::Iceberg(_) | Service::Kafka(_) | Service::Sent { .. }) | None => {
+                unreachable!("such an input is not captured")
+            }
         };
         let mut captured = self.worker.compute(|| capture.finish(version)).await?.map_err(invalid)?;
         captured.unlike_text = unlike_text;

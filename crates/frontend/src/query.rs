@@ -25,7 +25,15 @@ impl Worker {
     pub async fn query(&self, query: Query) -> Result<(AnswerFrame, Receiver<AnswerFrame>), Refusal> {
         let (parts, Query { sql, data, workflow, tables, params, owner, workers }) = (&self.parts, query);
         let number = parts.fleet.host.runtime.random();
-        let request = Submit { id: format!("query-{number:016x}"), workflow, data, params, owner, workers };
+        let request = Submit {
+            id: format!("query-{number:016x}"),
+            workflow,
+            data,
+            params,
+            models: Default::default(),
+            owner,
+            workers,
+        };
         request.validate()?;
         if !parts.fleet.takes_work() {
             return Err(Refusal::Unavailable(format!("{} takes no new work", parts.fleet.me.name)));

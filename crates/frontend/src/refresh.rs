@@ -110,6 +110,7 @@ impl Worker {
             workflow: definition.workflow.clone(),
             data: definition.data.clone(),
             params: Default::default(),
+            models: Default::default(),
             owner: record.facts.owner.to_string(),
             workers: None,
         };

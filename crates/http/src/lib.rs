@@ -40,10 +40,9 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A client should give up an idle connection after this long, or it may send a request just as the server closes it.
 pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// The largest body is a workflow, of about 1 MiB.
 const MAX_BODY_BYTES: usize = 2 << 20;
-/// That of a fork or an amendment, which may bring a whole state table.
-const MAX_STATE_BODY_BYTES: usize = 12 << 20;
+/// That of a request that may bring models, or a whole state table.
+const MAX_LARGE_BODY_BYTES: usize = 12 << 20;
 /// Pieces of a body are joined up to this size, or each byte of it could cost an allocation.
 const SMALL_PIECE_BYTES: usize = 1024;
 
@@ -101,8 +100,8 @@ async fn check_request(
         return (StatusCode::FORBIDDEN, Json(json!({ "forbidden": reason }))).into_response();
     }
     let slot: &Arc<Slot> = head.extensions.get().expect("`serve` has added it");
-    let has_state = matches!(head.uri.path().rsplit('/').next(), Some("fork" | "amend"));
-    let most_bytes = if has_state { MAX_STATE_BODY_BYTES } else { most_bytes };
+    let is_large = matches!(head.uri.path().rsplit('/').next(), Some("runs" | "sweeps" | "fork" | "amend"));
+    let most_bytes = if is_large { MAX_LARGE_BODY_BYTES } else { most_bytes };
     let body = timeout(TIMEOUT, read_whole(body, slot, most_bytes)).await;
     slot.hold(0);
     match body {

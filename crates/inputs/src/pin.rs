@@ -103,7 +103,7 @@ pub async fn pin_input(
     let wanted = InputScope { omitted: unread.into(), filter: spec.filter.clone(), ..scope.clone() };
     let mut source = Source { spec, batch: None, omitted: unread.into(), table: None };
     let is_pinned = !more_columns && wanted.filter == scope.filter;
-    if source.spec.is_captured() || scope.is_topic {
+    if source.spec.is_captured() || source.spec.is_sent() || scope.is_topic {
         return Ok((snapshot, scope));
     } else if origin == Origin::Inherited {
         if is_pinned {

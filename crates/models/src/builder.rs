@@ -10,8 +10,7 @@ const MAX_LEAVES_OF_A_TREE: usize = 1 << 16;
 /// A model goes to every worker with its run's submission.
 const MAX_LEAVES: usize = 1 << 19;
 const MAX_CATEGORIES: usize = 1 << 22;
-
-pub(crate) const SEVERAL_OUTPUTS: &str = "has several outputs, and `predict` gives one; train a model for each";
+const MAX_OUTPUTS: usize = 1024;
 
 pub(crate) enum Node {
     Leaf(f64),
@@ -30,13 +29,28 @@ pub(crate) fn damaged(part: impl std::fmt::Display) -> String {
 }
 
 impl Builder {
-    pub fn new(library: Library, features: Vec<Feature>, link: Link) -> Result<Self> {
+    pub fn new(library: Library, features: Vec<Feature>, outputs: usize, link: Link) -> Result<Self> {
         if !(1..=MAX_FEATURES).contains(&features.len()) {
             return Err(format!("must have from 1 to {MAX_FEATURES} features"));
+        } else if !(1..=MAX_OUTPUTS).contains(&outputs) {
+            return Err(format!("must have from 1 to {MAX_OUTPUTS} outputs"));
         }
-        let (digest, splits, nodes, leaves, prepared) = Default::default();
-        let forest =
-            Forest { digest, features, library, splits, nodes, leaves, base: 0.0, divisor: 1.0, link, prepared };
+        let (digest, splits, nodes, leaves, tree_outputs, prepared) = Default::default();
+        let (base, further_bases, divisor) = (0.0, vec![0.0; outputs - 1], 1.0);
+        let forest = Forest {
+            digest,
+            features,
+            library,
+            splits,
+            nodes,
+            leaves,
+            tree_outputs,
+            base,
+            further_bases,
+            divisor,
+            link,
+            prepared,
+        };
         Ok(Self { forest, positions: HashMap::new(), categories: 0 })
     }
 
@@ -48,8 +62,13 @@ impl Builder {
             .ok_or(format!("names over {MAX_CATEGORIES} categories in its splits"))
     }
 
-    /// Adds a tree. `node` gives `None` for one that is not there.
-    pub fn tree(&mut self, root: i32, mut node: impl FnMut(i32) -> Option<Node>) -> Result<()> {
+    /// Adds a tree to an output. `node` gives `None` for one that is not there.
+    pub fn tree(&mut self, output: usize, root: i32, mut node: impl FnMut(i32) -> Option<Node>) -> Result<()> {
+        match self.forest.outputs() {
+            outputs if output >= outputs => return Err(damaged("a tree is of none of its outputs")),
+            1 => {}
+            _ => self.forest.tree_outputs.push(output as u16),
+        }
         let Forest { features, splits, nodes, leaves, .. } = &mut self.forest;
         let (mut waiting, mut seen, first_leaf) = (vec![root], HashSet::new(), leaves.len());
         while let Some(id) = waiting.pop() {

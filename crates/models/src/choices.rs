@@ -60,10 +60,11 @@ impl Forest {
     }
 
     fn choose_rounds(&mut self, rounds: Option<Rounds>) -> Result<(), Unsettled> {
-        let Library::XgBoostMarked { best_trees: Some(trees), may_be_estimator, .. } = self.library else {
+        let Library::XgBoostMarked { best_trees: Some(trees), may_be_estimator, is_estimator, .. } = self.library
+        else {
             return Ok(());
         };
-        match rounds {
+        match rounds.or(is_estimator.then_some(Rounds::Best)) {
             Some(Rounds::All) => {}
             None if !may_be_estimator => {}
             Some(Rounds::Best) => {

@@ -1,12 +1,13 @@
 //! Models of boosted trees, for `predict`. See journal/models.md.
 //!
-//! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], `choices` settles what a file leaves open, and
-//! `predict` runs it. The crate knows nothing of Arrow or of SQL.
+//! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], `choices` settles what a file leaves open,
+//! `names` finds its features among a query's columns, and `predict` runs it. The crate knows nothing of Arrow or of SQL.
 
 mod builder;
 mod choices;
 mod lightgbm;
 mod lightgbm_categories;
+mod names;
 mod predict;
 mod splits;
 mod xgboost;
@@ -17,7 +18,10 @@ use baton_digest::Digest;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-pub use crate::choices::{Choices, Rounds, Unsettled};
+pub use crate::{
+    choices::{Choices, Rounds, Unsettled},
+    names::Unmatched,
+};
 
 /// The size of the largest file that is read.
 pub const MAX_MODEL_BYTES: u64 = 64 << 20;
@@ -25,7 +29,7 @@ pub const MAX_MODEL_BYTES: u64 = 64 << 20;
 /// What is wrong with a file, as the end of a sentence that begins with its name.
 type Result<T> = std::result::Result<T, String>;
 
-/// A model with one output. It is stored with a run's submission.
+/// A model. Each of its outputs is made of the sum of some of its trees. It is stored with a run's submission.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Forest {
     /// That of its file, and of any [`Choices`].
@@ -39,8 +43,14 @@ pub struct Forest {
     nodes: Vec<u32>,
     /// The values of the leaves, in the same order.
     leaves: Vec<f64>,
-    /// What the sum of the trees begins with, and what it is divided by.
+    /// The output that each tree adds to. It is empty if there is only one.
+    #[serde(default)]
+    tree_outputs: Vec<u16>,
+    /// What the sum of the first output begins with, and that of each further one.
     base: f64,
+    #[serde(default)]
+    further_bases: Vec<f64>,
+    /// What each sum is divided by.
     divisor: f64,
     link: Link,
     #[serde(skip)]
@@ -101,6 +111,9 @@ enum Library {
     XgBoostMarked {
         /// Whether it has those of `XGBClassifier` or its kin.
         may_be_estimator: bool,
+        /// Whether it is known to be one, as Baton's Python package has seen its class.
+        #[serde(default)]
+        is_estimator: bool,
         /// The number that stands for a missing value, or NaN.
         missing: f32,
         /// How many trees the rounds up to the best have, if there are more.
@@ -133,7 +146,7 @@ enum Test {
     Among(Vec<u32>),
 }
 
-/// From the sum of the trees to the prediction.
+/// From the sums of the trees to the outputs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Link {
     Identity,
@@ -143,6 +156,8 @@ enum Link {
     Softplus,
     SignedSquare,
     Step,
+    /// The only one that takes all outputs together.
+    Softmax,
 }
 
 impl Forest {
@@ -157,6 +172,11 @@ impl Forest {
             _ => return Err(unknown.into()),
         };
         Ok(Self { digest: Digest::of(file).0, ..forest })
+    }
+
+    /// How many numbers it gives for a row.
+    pub fn outputs(&self) -> usize {
+        1 + self.further_bases.len()
     }
 
     /// The features that may have been the ones with its lists of numbers as categories, unless they are booleans.

@@ -4,7 +4,7 @@ use std::{collections::HashMap, str::FromStr};
 
 use crate::{
     Feature, Forest, Link, Result, Split, Test,
-    builder::{Builder, MAX_FEATURES, Node, SEVERAL_OUTPUTS, damaged},
+    builder::{Builder, MAX_FEATURES, Node, damaged},
     lightgbm_categories::add_labels,
 };
 
@@ -21,19 +21,19 @@ pub(crate) fn read(text: &str) -> Result<Forest> {
     let (trees, rest) = text.split_once("\nend of trees").ok_or_else(|| damaged("its trees have no end"))?;
     let mut sections = trees.split("\nTree=").map(Section::new);
     let header = sections.next().expect("a split gives a part");
-    if header.list::<u32>("num_tree_per_iteration")? != [1] {
-        return Err(SEVERAL_OUTPUTS.into());
-    }
+    let outputs = header.text("num_tree_per_iteration").parse().map_err(|_| damaged("num_tree_per_iteration"))?;
     let names = header.text("feature_names").split(' ').take(MAX_FEATURES + 1);
     let mut features = Vec::from_iter(names.map(|name| Feature { name: name.into(), labels: None }));
     let library = add_labels(&mut features, header.text("feature_infos"), rest)?;
-    let (mut builder, mut count) = (Builder::new(library, features, link(header.text("objective"))?)?, 0);
+    let (mut builder, mut count) = (Builder::new(library, features, outputs, link(header.text("objective"))?)?, 0);
     for tree in sections {
-        add_tree(&mut builder, &tree)?;
+        add_tree(&mut builder, count % outputs, &tree)?;
         count += 1;
     }
-    if header.0.contains_key("average_output") {
-        builder.forest.divisor = count.into();
+    if count % outputs != 0 {
+        return Err(damaged("its last round lacks trees"));
+    } else if header.0.contains_key("average_output") {
+        builder.forest.divisor = (count / outputs) as f64;
     }
     Ok(builder.forest)
 }
@@ -57,8 +57,9 @@ impl<'a> Section<'a> {
 fn link(objective: &str) -> Result<Link> {
     let (name, option) = objective.split_once(' ').unwrap_or((objective, ""));
     Ok(match name {
-        "binary" => {
-            let steepness = option.strip_prefix("sigmoid:").and_then(|it| it.parse().ok());
+        "multiclass" => Link::Softmax,
+        "binary" | "multiclassova" => {
+            let steepness = option.split(' ').find_map(|it| it.strip_prefix("sigmoid:")?.parse().ok());
             Link::Sigmoid(steepness.ok_or_else(|| damaged("objective"))?)
         }
         "cross_entropy" => Link::Sigmoid(1.0),
@@ -71,7 +72,7 @@ fn link(objective: &str) -> Result<Link> {
     })
 }
 
-fn add_tree(builder: &mut Builder, tree: &Section) -> Result<()> {
+fn add_tree(builder: &mut Builder, output: usize, tree: &Section) -> Result<()> {
     if tree.text("is_linear") == "1" {
         return Err("has linear models in its leaves, which are not supported; train it without `linear_tree`".into());
     }
@@ -104,5 +105,5 @@ fn add_tree(builder: &mut Builder, tree: &Section) -> Result<()> {
         Ok(at) => Some(Node::Split(split(at)?, *lefts.get(at)?, *rights.get(at)?)),
         Err(_) => leaves.get(!id as usize).copied().map(Node::Leaf),
     };
-    builder.tree(if leaves.len() > 1 { 0 } else { -1 }, node)
+    builder.tree(output, if leaves.len() > 1 { 0 } else { -1 }, node)
 }

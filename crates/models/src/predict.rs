@@ -20,8 +20,15 @@ pub(crate) const NONE: Rows = [0; WORDS];
 #[derive(Clone)]
 pub(crate) struct Prepared {
     by_feature: Vec<Splits>,
+    by_output: Vec<Vec<Tree>>,
+}
+
+#[derive(Clone)]
+struct Tree {
     /// A node comes before those below it.
-    trees: Vec<Vec<Node>>,
+    nodes: Vec<Node>,
+    /// Among the forest's. It has one more leaf than nodes.
+    first_leaf: usize,
 }
 
 /// It has the leaves from `first` up to `end`, of which those from `middle` on are on its right.
@@ -35,7 +42,8 @@ struct Node {
 
 impl Prepared {
     fn new(forest: &Forest) -> Self {
-        let (mut trees, mut nodes, mut open, mut leaves) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        let (mut by_output, mut outputs) = (vec![Vec::new(); forest.outputs()], forest.tree_outputs.iter());
+        let (mut nodes, mut open, mut leaves, mut first_leaf) = (Vec::new(), Vec::new(), 0, 0);
         for &split in &forest.nodes {
             if split != LEAF {
                 open.push(nodes.len());
@@ -49,20 +57,21 @@ impl Prepared {
             if let Some(&node) = open.last() {
                 nodes[node].middle = leaves;
             } else {
-                trees.push(std::mem::take(&mut nodes));
-                leaves = 0;
+                let output = outputs.next().map_or(0, |&output| usize::from(output));
+                by_output[output].push(Tree { nodes: std::mem::take(&mut nodes), first_leaf });
+                (first_leaf, leaves) = (first_leaf + leaves as usize, 0);
             }
         }
-        Self { by_feature: Splits::by_feature(forest), trees }
+        Self { by_feature: Splits::by_feature(forest), by_output }
     }
 }
 
 impl Forest {
-    /// The prediction for each row. There is a column for each feature, with codes for categories and NaN for what is missing.
+    /// The outputs of each row in turn. There is a column for each feature, with codes for categories and NaN for what is missing.
     pub fn predict(&self, columns: &[impl AsRef<[f64]>]) -> Vec<f64> {
-        let Prepared { by_feature, trees } = self.prepared.get_or_init(|| Prepared::new(self));
-        let rows = columns[0].as_ref().len();
-        let (mut predictions, mut lefts) = (Vec::with_capacity(rows), vec![NONE; self.splits.len()]);
+        let Prepared { by_feature, by_output } = self.prepared.get_or_init(|| Prepared::new(self));
+        let (rows, outputs) = (columns[0].as_ref().len(), self.outputs());
+        let (mut predictions, mut lefts) = (vec![0.0; rows * outputs], vec![NONE; self.splits.len()]);
         let (mut values, mut sets) = (Vec::new(), Vec::new());
         for first in (0..rows).step_by(BLOCK) {
             let count = BLOCK.min(rows - first);
@@ -71,11 +80,16 @@ impl Forest {
                 values.extend(column.as_ref()[first..][..count].iter().map(|&given| self.as_compared(given, feature)));
                 splits.find_lefts(&self.splits, &values, &mut sets, &mut lefts);
             }
-            let sums = match self.library.is_xgboost() {
-                false => self.sums(trees, &lefts, count, self.base, |sum, leaf| sum + leaf),
-                true => self.sums(trees, &lefts, count, self.base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
-            };
-            predictions.extend(sums[..count].iter().map(|sum| self.output(sum / self.divisor)));
+            let block = &mut predictions[first * outputs..][..count * outputs];
+            let bases = [self.base].into_iter().chain(self.further_bases.iter().copied());
+            for (output, (trees, base)) in by_output.iter().zip(bases).enumerate() {
+                let sums = match self.library.is_xgboost() {
+                    false => self.sums(trees, &lefts, count, base, |sum, leaf| sum + leaf),
+                    true => self.sums(trees, &lefts, count, base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
+                };
+                block.chunks_exact_mut(outputs).zip(sums).for_each(|(row, sum)| row[output] = sum / self.divisor);
+            }
+            block.chunks_exact_mut(outputs).for_each(|row| self.apply_link(row));
         }
         predictions
     }
@@ -83,8 +97,13 @@ impl Forest {
     #[inline(always)]
     fn as_compared(&self, given: f64, feature: &Feature) -> f64 {
         match self.library {
-            Library::LightGbm | Library::LightGbmUnpaired(_) if given.abs() <= TINY => 0.0,
-            Library::LightGbm | Library::LightGbmUnpaired(_) => given,
+            _ if !self.library.is_xgboost() => {
+                if given.abs() <= TINY {
+                    0.0
+                } else {
+                    given
+                }
+            }
             Library::XgBoostMarked { missing, .. } if given as f32 == missing => f64::NAN,
             // LightGBM cuts -0.5 to the code 0.
             _ if feature.labels.is_some() && (given as f32) < 0.0 => -1.0,
@@ -94,17 +113,17 @@ impl Forest {
 
     fn sums<T: Copy>(
         &self,
-        trees: &[Vec<Node>],
+        trees: &[Tree],
         lefts: &[Rows],
         count: usize,
         base: T,
         add: impl Fn(T, f64) -> T,
     ) -> [T; BLOCK] {
-        let (mut sums, mut rest) = ([base; BLOCK], &self.leaves[..]);
+        let mut sums = [base; BLOCK];
         // For each leaf, the rows that have it or a later one.
-        let mut from = vec![[u64::MAX; WORDS]; trees.iter().map(Vec::len).max().unwrap_or(0) + 2];
-        for nodes in trees {
-            let leaves = rest.split_off(..nodes.len() + 1).expect("a tree has one more leaf than nodes");
+        let mut from = vec![[u64::MAX; WORDS]; trees.iter().map(|tree| tree.nodes.len()).max().unwrap_or(0) + 2];
+        for Tree { nodes, first_leaf } in trees {
+            let leaves = &self.leaves[*first_leaf..][..nodes.len() + 1];
             from[leaves.len()] = NONE;
             // For each bit, the rows whose leaf has it. At first that is in the Gray code, where neighbours differ in one.
             let mut planes = [NONE; 16];
@@ -131,9 +150,20 @@ impl Forest {
         sums
     }
 
+    /// Turns a row's sums into its outputs.
+    fn apply_link(&self, row: &mut [f64]) {
+        if let Link::Softmax = self.link {
+            let greatest = row.iter().copied().fold(f64::MIN, f64::max);
+            row.iter_mut().for_each(|sum| *sum = libm::exp(*sum - greatest));
+            let total: f64 = row.iter().sum();
+            row.iter_mut().for_each(|share| *share /= total);
+        }
+        row.iter_mut().for_each(|sum| *sum = self.output(*sum));
+    }
+
     fn output(&self, sum: f64) -> f64 {
         let output = match self.link {
-            Link::Identity => sum,
+            Link::Identity | Link::Softmax => sum,
             Link::Sigmoid(steepness) => 1.0 / (1.0 + libm::exp(-steepness * sum)),
             Link::Exp => libm::exp(sum),
             Link::Softplus => libm::log1p(libm::exp(sum)),

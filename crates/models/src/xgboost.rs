@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use crate::{
     Feature, Forest, Labels, Library, Link, Result, Split, Test,
-    builder::{Builder, MAX_FEATURES, Node, SEVERAL_OUTPUTS, damaged},
+    builder::{Builder, MAX_FEATURES, Node, damaged},
 };
 
 #[derive(Deserialize)]
@@ -46,6 +46,9 @@ struct Attributes {
 struct Estimator {
     /// From version 2 on it is not saved.
     missing: Option<Float>,
+    /// Only Baton's Python package writes this.
+    #[serde(default)]
+    is_estimator: bool,
 }
 
 /// A number, or one of the words that [`as_json`] has quoted.
@@ -83,10 +86,13 @@ struct Booster {
 #[derive(Deserialize)]
 struct Model {
     trees: Option<Vec<Tree>>,
+    /// The output of each tree.
+    #[serde(default)]
+    tree_info: Vec<usize>,
     cats: Option<Categories>,
     /// How many trees there are before each round.
     #[serde(default)]
-    iteration_indptr: Vec<u32>,
+    iteration_indptr: Vec<usize>,
     gbtree_model_param: Option<ModelParam>,
 }
 
@@ -119,6 +125,34 @@ struct Tree {
     categories: Vec<u32>,
     categories_nodes: Vec<usize>,
     categories_sizes: Vec<usize>,
+    tree_param: TreeParam,
+    /// If a leaf has a value for each output, they are here, at the place that its right child says.
+    leaf_weights: Option<Vec<Float>>,
+    /// Before version 3.2 they are here, at the node's own place.
+    base_weights: Vec<Float>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct TreeParam {
+    size_leaf_vector: String,
+}
+
+impl Tree {
+    /// How many values a leaf has.
+    fn width(&self) -> usize {
+        self.tree_param.size_leaf_vector.parse().unwrap_or(1).max(1)
+    }
+
+    fn leaf_value(&self, node: usize, output: usize) -> Option<f32> {
+        let of_row = |row: usize| row.checked_mul(self.width())?.checked_add(output);
+        let value = match &self.leaf_weights {
+            _ if self.width() == 1 => self.split_conditions.get(node),
+            Some(weights) => weights.get(of_row(usize::try_from(*self.right_children.get(node)?).ok()?)?),
+            None => self.base_weights.get(of_row(node)?),
+        };
+        value.map(|value| value.0)
+    }
 }
 
 #[derive(Deserialize)]
@@ -131,16 +165,24 @@ enum Flag {
 pub(crate) fn read(text: &str) -> Result<Forest> {
     let File { learner } = serde_json::from_str(&as_json(text)).map_err(damaged)?;
     let (param, Booster { model, gbtree, weight_drop }) = (learner.learner_model_param, learner.gradient_booster);
-    if !["0", "1"].contains(&&*param.num_class) || param.num_target.is_some_and(|targets| targets != "1") {
-        return Err(SEVERAL_OUTPUTS.into());
-    }
-    let Some(Model { trees: Some(trees), cats, iteration_indptr, gbtree_model_param }) =
+    let number = |text: &str| text.parse::<usize>().map_err(damaged);
+    let outputs = number(&param.num_class)?.max(param.num_target.as_deref().map_or(Ok(1), number)?);
+    let Some(Model { trees: Some(trees), tree_info, cats, iteration_indptr, gbtree_model_param }) =
         model.or_else(|| gbtree?.model)
     else {
         return Err("has no trees; only the boosters `gbtree` and `dart` are supported".into());
     };
-    let per_round = gbtree_model_param.and_then(|param| param.num_parallel_tree).map_or(Ok(1), |count| count.parse());
-    let library = library(&learner.attributes, &iteration_indptr, per_round.map_err(damaged)?, trees.len())?;
+    // A tree whose leaves have several values becomes one for each.
+    let width = trees.first().map_or(1, Tree::width);
+    if trees.iter().any(|tree| tree.width() != width) || ![1, outputs].contains(&width) {
+        return Err(damaged("size_leaf_vector"));
+    }
+    let per_output = gbtree_model_param.and_then(|param| param.num_parallel_tree).map_or(Ok(1), |it| number(&it))?;
+    let trees_before = |round: usize| match iteration_indptr.get(round) {
+        Some(listed) => listed.saturating_mul(width),
+        None => round.saturating_mul(per_output).saturating_mul(outputs),
+    };
+    let library = library(&learner.attributes, trees_before, trees.len().saturating_mul(width))?;
     let (mut names, mut encodings) = (learner.feature_names.into_iter(), cats.into_iter().flat_map(|cats| cats.enc));
     let split_by_codes =
         trees.iter().flat_map(|it| it.categories_nodes.iter().filter_map(|&at| it.split_indices.get(at)));
@@ -151,25 +193,43 @@ pub(crate) fn read(text: &str) -> Result<Forest> {
         let labels = encodings.next().and_then(labels).or(has_codes.then_some(Labels::Codes));
         Feature { name: names.next().unwrap_or_default(), labels }
     };
-    let count = param.num_feature.parse::<usize>().map_err(damaged)?.min(MAX_FEATURES + 1);
+    let count = number(&param.num_feature)?.min(MAX_FEATURES + 1);
     let link = link(&learner.objective.name)?;
-    let mut builder = Builder::new(library, (0..count).map(feature).collect(), link)?;
-    let base: f32 = param.base_score.trim_matches(['[', ']']).parse().map_err(damaged)?;
-    builder.forest.base = f64::from(match link {
-        Link::Sigmoid(_) => -libm::logf(1.0 / base - 1.0),
-        Link::Exp => libm::logf(base),
-        _ => base,
-    });
-    let (base, is_estimator) = (builder.forest.base as f32, learner.attributes.scikit_learn.is_some());
+    let mut builder = Builder::new(library, (0..count).map(feature).collect(), outputs, link)?;
+    let bases = bases(&param.base_score, outputs, link)?;
+    builder.forest.base = bases[0].into();
+    builder.forest.further_bases = bases[1..].iter().map(|&base| base.into()).collect();
+    let is_estimator = learner.attributes.scikit_learn.is_some();
     for (position, tree) in trees.iter().enumerate() {
-        add_tree(&mut builder, tree, |leaf| match weight_drop.get(position) {
-            // An estimator predicts with each tree of a `dart` alone, and takes the base score off again.
-            Some(weight) if is_estimator => (base + leaf - base) * weight,
-            Some(weight) => leaf * weight,
-            None => leaf,
-        })?;
+        let own = tree_info.get(position).copied().or((outputs == 1).then_some(0));
+        let first = own.filter(|&own| own <= outputs - width).ok_or_else(|| damaged("tree_info"))?;
+        for (output, base) in bases.iter().enumerate().skip(first).take(width) {
+            add_tree(&mut builder, output, tree, |leaf| match weight_drop.get(position) {
+                // An estimator predicts with each tree of a `dart` alone, and takes the base score off again.
+                Some(weight) if is_estimator => (base + leaf - base) * weight,
+                Some(weight) => leaf * weight,
+                None => leaf,
+            })?;
+        }
     }
     Ok(builder.forest)
+}
+
+/// What each output's sum begins with. Before version 3.1 one score is for all.
+fn bases(scores: &str, outputs: usize, link: Link) -> Result<Vec<f32>> {
+    let base = |score: &str| {
+        let score: f32 = score.trim().parse().map_err(damaged)?;
+        Ok(match link {
+            Link::Sigmoid(_) => -libm::logf(1.0 / score - 1.0),
+            Link::Exp => libm::logf(score),
+            _ => score,
+        })
+    };
+    match scores.trim_matches(['[', ']']).split(',').map(base).collect::<Result<Vec<_>>>()? {
+        bases if bases.len() == outputs => Ok(bases),
+        bases if bases.len() == 1 => Ok(bases.repeat(outputs)),
+        _ => Err(damaged("base_score")),
+    }
 }
 
 /// XGBoost and Python write `NaN` and `Infinity` bare, which JSON does not allow.
@@ -180,17 +240,16 @@ fn as_json(text: &str) -> Cow<'_, str> {
 }
 
 /// After early stopping, an estimator predicts with the rounds up to the best. A `Booster` uses all.
-fn library(attributes: &Attributes, trees_before: &[u32], per_round: u32, trees: usize) -> Result<Library> {
+fn library(attributes: &Attributes, trees_before: impl Fn(usize) -> usize, trees: usize) -> Result<Library> {
     let (may_be_estimator, estimator) =
         (attributes.scikit_learn.is_some(), attributes.scikit_learn.as_deref().unwrap_or("{}"));
-    let Estimator { missing } = serde_json::from_str(&as_json(estimator)).map_err(damaged)?;
-    let number = |text: &Option<String>| text.as_deref().map(str::parse::<u32>).transpose().map_err(damaged);
+    let Estimator { missing, is_estimator } = serde_json::from_str(&as_json(estimator)).map_err(damaged)?;
+    let number = |text: &Option<String>| text.as_deref().map(str::parse::<usize>).transpose().map_err(damaged);
     let rounds = number(&attributes.best_iteration)?.map(|best| best.saturating_add(1));
-    let listed = rounds.and_then(|rounds| trees_before.get(rounds as usize).copied());
-    let best_trees = listed.or(number(&attributes.best_ntree_limit)?).or(rounds.map(|it| it.saturating_mul(per_round)));
-    Ok(match (missing.map_or(f32::NAN, |it| it.0), best_trees.filter(|&best| (best as usize) < trees)) {
+    let best_trees = rounds.map(trees_before).or(number(&attributes.best_ntree_limit)?).filter(|&best| best < trees);
+    Ok(match (missing.map_or(f32::NAN, |it| it.0), best_trees.map(|best| best as u32)) {
         (missing, None) if missing.is_nan() => Library::XgBoost,
-        (missing, best_trees) => Library::XgBoostMarked { may_be_estimator, missing, best_trees },
+        (missing, best_trees) => Library::XgBoostMarked { may_be_estimator, is_estimator, missing, best_trees },
     })
 }
 
@@ -199,6 +258,7 @@ fn link(objective: &str) -> Result<Link> {
         "binary:logistic" | "reg:logistic" => Link::Sigmoid(1.0),
         "count:poisson" | "reg:gamma" | "reg:tweedie" | "survival:cox" | "survival:aft" => Link::Exp,
         "binary:hinge" => Link::Step,
+        "multi:softprob" | "multi:softmax" => Link::Softmax,
         "reg:squarederror" | "reg:squaredlogerror" | "reg:pseudohubererror" | "reg:absoluteerror" => Link::Identity,
         "reg:quantileerror" | "binary:logitraw" | "rank:pairwise" | "rank:ndcg" | "rank:map" => Link::Identity,
         _ => return Err(format!("has the objective `{objective:.50}`, which is not supported")),
@@ -217,7 +277,7 @@ fn labels(Encoding { offsets, values }: Encoding) -> Option<Labels> {
     offsets.windows(2).map(text).collect::<Option<_>>().map(Labels::Texts)
 }
 
-fn add_tree(builder: &mut Builder, tree: &Tree, weighted: impl Fn(f32) -> f32) -> Result<()> {
+fn add_tree(builder: &mut Builder, output: usize, tree: &Tree, weighted: impl Fn(f32) -> f32) -> Result<()> {
     builder.count_categories(tree.categories.len())?;
     let mut rest = &tree.categories[..];
     let sets = tree.categories_nodes.iter().zip(&tree.categories_sizes);
@@ -228,7 +288,7 @@ fn add_tree(builder: &mut Builder, tree: &Tree, weighted: impl Fn(f32) -> f32) -
         let (left, right, Float(number)) =
             (tree.left_children[at], *tree.right_children.get(at)?, *tree.split_conditions.get(at)?);
         if left < 0 {
-            return Some(Node::Leaf(weighted(number).into()));
+            return Some(Node::Leaf(weighted(tree.leaf_value(at, output)?).into()));
         }
         let takes_missing = matches!(tree.default_left.get(at)?, Flag::Number(1..) | Flag::Boolean(true));
         let (feature, is_zero_missing) = (*tree.split_indices.get(at)?, false);
@@ -242,5 +302,5 @@ fn add_tree(builder: &mut Builder, tree: &Tree, weighted: impl Fn(f32) -> f32) -
         let split = Split { feature, test: Test::Among(codes), takes_missing: !takes_missing, is_zero_missing };
         Some(Node::Split(split, right, left))
     };
-    builder.tree(0, node)
+    builder.tree(output, 0, node)
 }

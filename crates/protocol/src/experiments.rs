@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use crate::{
     Digest, Version,
     params::{Param, Params},
+    sent_models::{self, SentModels},
     view::{Refusal, Submit},
 };
 
@@ -28,6 +29,8 @@ pub struct Fork {
     pub params: Params,
     /// By state table: the rows that replace its parent's, in every version that the fork takes over.
     pub state: BTreeMap<String, GivenRows>,
+    /// See [`Submit::models`]. It has its parent's others.
+    pub models: SentModels,
     /// The inputs that are to be fixed anew.
     pub refresh: Vec<String>,
     /// Whether its sinks go to the databases that the workflow names.
@@ -78,6 +81,8 @@ pub struct Sweep {
     pub workflow: String,
     /// See [`Submit::data`].
     pub data: String,
+    /// See [`Submit::models`].
+    pub models: SentModels,
     /// By parameter.
     pub values: BTreeMap<String, Vec<Param>>,
     /// See [`Fork::deliver`].
@@ -100,10 +105,10 @@ pub struct SweptRun {
 impl Fork {
     /// Like [`Submit::digest`], for a fork of the run with the id `parent`.
     pub fn digest(&self, parent: &str) -> Digest {
-        let Self { version, workflow, params, state, refresh, deliver, id: _, owner: _ } = self;
+        let Self { version, workflow, params, state, models, refresh, deliver, id: _, owner: _ } = self;
         let params = Vec::from_iter(params.iter().map(|(name, value)| (name, value.to_string())));
         let request = ("fork", parent, version, workflow, params, state, refresh, deliver);
-        Digest::of(&serde_json::to_vec(&request).expect("a request is plain data"))
+        sent_models::digest(Digest::of(&serde_json::to_vec(&request).expect("a request is plain data")), models)
     }
 }
 
@@ -124,7 +129,8 @@ impl Sweep {
             }
             let (workflow, data, owner) = (self.workflow.clone(), self.data.clone(), self.owner.clone());
             let id = format!("{}-{}", self.id, number + 1);
-            let submit = Submit { id, workflow, data, params, owner, workers: self.workers };
+            let submit =
+                Submit { id, workflow, data, params, models: self.models.clone(), owner, workers: self.workers };
             submit.validate().map(|()| submit)
         };
         (0..runs).map(submission).collect()

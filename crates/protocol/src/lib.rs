@@ -55,6 +55,7 @@ pub mod restrictions;
 pub mod retry_status;
 pub mod review;
 pub mod scale_out;
+pub mod sent_models;
 pub mod stored;
 pub mod stragglers;
 pub mod text;

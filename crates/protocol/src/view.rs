@@ -11,6 +11,7 @@ use crate::{
     checkpoint::{ID_RULE, SinkBatch, is_valid_id},
     delivery::Delivery,
     provenance::Parent,
+    sent_models::{self, SentModels},
     text::Name,
 };
 
@@ -41,6 +42,9 @@ pub struct Submit {
     /// The parameters that are not to have their defaults.
     #[serde(default)]
     pub params: crate::params::Params,
+    /// Each takes the place of the file that the workflow names for it, if it names one.
+    #[serde(default)]
+    pub models: SentModels,
     /// Who is waiting for it. A secured cluster goes by the token instead.
     #[serde(default)]
     pub owner: String,
@@ -55,6 +59,8 @@ impl Submit {
             ID_RULE.into()
         } else if !Name::fits(&self.owner) {
             format!("an owner's name has at most {} bytes", Name::MAX_BYTES)
+        } else if self.models.len() > sent_models::MAX_SENT_MODELS {
+            format!("at most {} models can be sent", sent_models::MAX_SENT_MODELS)
         } else if self.data.len() > MAX_PATH_BYTES {
             format!("a data root has at most {MAX_PATH_BYTES} bytes")
         } else {
@@ -66,9 +72,10 @@ impl Submit {
     /// Stands for all in the request that decides the run's output. An id can be submitted again only with the same.
     pub fn digest(&self) -> Digest {
         // No `..`, so that whoever adds a field must decide whether it changes the output.
-        let Self { workflow, data, params, id: _, owner: _, workers: _ } = self;
+        let Self { workflow, data, params, models, id: _, owner: _, workers: _ } = self;
         let settings = Vec::from_iter(params.iter().map(|(name, value)| format!("{name}={value}")));
-        Digest::of_parts([workflow, data.trim_end_matches('/')].into_iter().chain(settings.iter().map(String::as_str)))
+        let parts = [workflow, data.trim_end_matches('/')].into_iter().chain(settings.iter().map(String::as_str));
+        sent_models::digest(Digest::of_parts(parts), models)
     }
 }
 

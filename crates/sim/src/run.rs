@@ -68,7 +68,15 @@ impl Run {
         workers: Option<usize>,
     ) -> Arc<Self> {
         let owner = cluster.world.chance.pick(&["ann", "bob", "cy"]).into();
-        let submit = Submit { id, workflow: workflow.text.into(), data, params: Default::default(), owner, workers };
+        let submit = Submit {
+            id,
+            workflow: workflow.text.into(),
+            data,
+            params: Default::default(),
+            models: Default::default(),
+            owner,
+            workers,
+        };
         Arc::new(Self {
             cluster: cluster.clone(),
             workflow,

@@ -116,7 +116,12 @@ impl InputFacts {
 impl Workflow {
     /// Fails only if the text is no workflow at all. Other errors wait, to be reported together.
     pub fn parse(text: &str) -> Result<Self, Vec<Diagnostic>> {
-        let sections = Sections::read(text).map_err(|diagnostic| vec![diagnostic])?;
+        Self::parse_with_models(text, &Default::default())
+    }
+
+    /// The same, where the models with these names are `sent` with it.
+    pub fn parse_with_models(text: &str, sent: &std::collections::BTreeSet<String>) -> Result<Self, Vec<Diagnostic>> {
+        let sections = Sections::read(text, sent).map_err(|diagnostic| vec![diagnostic])?;
         let least_bytes = if sections.functions.is_empty() { 0 } else { query::EXPANDED_BYTES };
         Ok(Self { sections, bytes: text.len().max(least_bytes) })
     }

@@ -47,7 +47,9 @@ impl Submission {
         let has_files = baton_connectors::is_bucket(root.name) || baton_connectors::is_folder(root.name) == Ok(true);
         let has_stream = self.has_stream();
         let copying = async {
-            for input in &mut self.inputs {
+            // A model's file is never read again.
+            let all = self.inputs.iter_mut().zip(&self.definition.inputs);
+            for (input, _) in all.filter(|(_, snapshot)| snapshot.model.is_none()) {
                 let bytes = input.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
                 let is_small = !input.is_stream() && (1..=most_bytes).contains(&bytes);
                 let may_change = has_stream || input.refresh.is_some();

@@ -36,6 +36,12 @@ impl Basis<'_> {
     /// Refuses `paths` unless each of the parent's `old` ones is refreshed, or can be taken over.
     fn check_refresh(&self, old: &[InputPath], paths: &[InputPath]) -> Result<(), Refusal> {
         if let Some(name) = self.refresh.iter().find(|name| paths.iter().all(|input| input.name != **name)) {
+            if self.parent.definition.sent_models.contains(name) {
+                let advice = format!("send another with `--model {name}=FILE`");
+                return Err(Refusal::Invalid(format!(
+                    "the model `{name}` was sent, and has no path to be read from; {advice}"
+                )));
+            }
             let names = Vec::from_iter(paths.iter().map(|input| input.name.as_str())).join(", ");
             return Err(Refusal::Invalid(format!("there is no input `{name:.128}` to refresh; there are: {names}")));
         }
@@ -121,9 +127,18 @@ impl Basis<'_> {
 
     /// Like [`Self::finish`], it names every field, so that a new one is not forgotten.
     pub(crate) fn shape(&self, derived: &mut Definition) {
-        // See `settings` and `surveyed`. The request has the workflow and the data root.
-        let Definition { kept_types, queries, question: _, edition: _, params: _, inputs: _, workflow: _, data: _ } =
-            &self.parent.definition;
+        // See `settings`, `surveyed` and `sent_models::names`. The request has the workflow and the data root.
+        let Definition {
+            kept_types,
+            queries,
+            question: _,
+            edition: _,
+            params: _,
+            inputs: _,
+            sent_models: _,
+            workflow: _,
+            data: _,
+        } = &self.parent.definition;
         derived.kept_types = self.kept_types.as_ref().unwrap_or(kept_types).clone();
         derived.queries = self.queries.as_ref().or(queries.as_ref()).cloned();
         derived.inputs.iter_mut().zip(&self.columns).for_each(|(input, names)| input.accept_columns(names));

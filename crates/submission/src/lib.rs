@@ -9,6 +9,7 @@
 //! | `query` | the same for a query |
 //! | `derive`, `topics`, `kept_types`, `given_state` | one that has its inputs from another; the rows that a user gives for its state |
 //! | `described` | a run of an earlier release, mended so that it can be explained |
+//! | `sent_models` | the models that come with a request |
 //! | `cache` | the submissions that this worker has used lately |
 //! | `copies` | which inputs a run keeps its own copy of |
 //! | `dry_run/` | compiling and planning in a child process with limits |
@@ -37,6 +38,7 @@ mod query;
 mod reach;
 mod recent;
 mod refresh;
+mod sent_models;
 mod slots;
 mod sources;
 mod submission;

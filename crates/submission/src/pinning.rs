@@ -9,13 +9,15 @@ use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_inputs::{DataRoot, InputScope, Origin, Surveyed, pin_input, survey_input};
 use baton_protocol::{
     codec,
+    sent_models::SentModels,
     view::{Diagnostic, Refusal},
 };
 use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::{
-    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sources::Cleared,
+    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sent_models,
+    sources::Cleared,
 };
 
 const INPUTS_AT_ONCE: usize = 8;
@@ -28,22 +30,31 @@ const LEAST_LISTS_BYTES: u64 = 32 << 20;
 /// Each input's snapshot, and unless it has failed, how far it is pinned. A worker has `table_bytes` of memory for tables.
 pub(crate) async fn survey(
     root: DataRoot<'_>,
-    paths: &[InputPath],
+    (paths, models): (&[InputPath], &SentModels),
     inherited: impl Fn(usize) -> Option<Surveyed>,
     table_bytes: u64,
     mut captor: impl Captor,
     cleared: &mut Cleared,
 ) -> Result<(Vec<Result<Snapshot, InputError>>, Vec<(InputScope, Origin)>), Refusal> {
+    let (mut models, listed) = (models.clone(), paths.to_vec());
+    // The runs of a sweep take over those of its first.
+    models.retain(|name, _| paths.iter().position(|input| input.name == *name).and_then(&inherited).is_none());
+    let mut sent = match models.is_empty() {
+        true => Default::default(),
+        false => root.with(move |_| sent_models::read(&models, &listed)).await?,
+    };
     let mut surveys = Vec::new();
     for (position, input) in paths.iter().enumerate() {
         let root = root_of(root, input);
+        let scope = || InputScope { path: input.spec.path.clone(), ..InputScope::default() };
         surveys.push(if let Some(surveyed) = inherited(position) {
             ready(Ok(surveyed)).left_future()
+        } else if let Some(model) = sent.remove(&input.name) {
+            ready(model.map(|snapshot| (snapshot, scope(), Origin::Here))).left_future()
         } else if input.spec.is_captured() {
             let snapshot =
                 captor.capture(input, &mut cleared.sources).await.map_err(|refusal| uncaptured(input, refusal))?;
-            let scope = InputScope { path: input.spec.path.clone(), ..InputScope::default() };
-            ready(Ok((snapshot, scope, Origin::Here))).left_future()
+            ready(Ok((snapshot, scope(), Origin::Here))).left_future()
         } else if let Err(error) = cleared.locate(root, input).await? {
             ready(Err(error)).left_future()
         } else {
@@ -204,6 +215,7 @@ pub(crate) fn diagnostic(
         InputError::Damaged { .. } | InputError::Unsupported { .. } | InputError::Misfit { .. } if !spec.is_model => {
             "docs/inputs.md says what can be read, and has an input's options".into()
         }
+        _ if spec.is_sent() => format!("send {wanted}"),
         _ => format!("give {wanted}, relative to the data root {data}"),
     };
     Diagnostic { line: *line, column: *column, cause: format!("{noun} `{name}`: {error}"), hint, mend: None }

@@ -1,6 +1,7 @@
 //! Compiling and planning. Every worker plans for itself, and remembers what it has lately made.
 
 use std::{
+    collections::BTreeSet,
     pin::pin,
     sync::{
         Arc,
@@ -98,7 +99,7 @@ impl Plans {
     /// `may_compile` is called whenever it has proved safe for any worker to compile the workflow.
     pub async fn check_ahead(&self, inputs: &Arc<Inputs>, request: &Submit, may_compile: impl Fn(&Definition)) {
         let turn = Turn::brief(&request.owner, &request.id);
-        let Ok(needs) = self.needs(turn, &request.workflow).await else { return };
+        let Ok(needs) = self.needs_of_request(request).await else { return };
         let Ok(params) = needs.params(&request.params) else { return };
         let preview =
             move |root: &str| needs.paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
@@ -125,7 +126,7 @@ impl Plans {
     /// the same run then have the same digest.
     pub async fn with_plain_settings(&self, mut request: Submit) -> Result<Submit, Refusal> {
         if !request.params.is_empty() {
-            let needs = self.needs(Turn::brief(&request.owner, &request.id), &request.workflow).await?;
+            let needs = self.needs_of_request(&request).await?;
             request.params = needs.params(&request.params)?;
             request.params.retain(|name, value| needs.defaults.get(name) != Some(value));
         }
@@ -134,12 +135,22 @@ impl Plans {
 
     /// Every parameter of the request's workflow, with the value that its run would use.
     pub async fn params_of(&self, request: &Submit) -> Result<baton_protocol::params::Params, Refusal> {
-        self.needs(Turn::brief(&request.owner, &request.id), &request.workflow).await?.params(&request.params)
+        self.needs_of_request(request).await?.params(&request.params)
+    }
+
+    async fn needs_of_request(&self, request: &Submit) -> Result<Needs, Refusal> {
+        let (turn, sent) = (Turn::brief(&request.owner, &request.id), crate::sent_models::names(&request.models, None));
+        self.needs(turn, &request.workflow, &sent).await
     }
 
     /// The workflow's inputs and parameters, as a sandbox has parsed them.
-    pub(crate) async fn needs(&self, turn: Turn, workflow: &str) -> Result<Needs, Refusal> {
-        self.needs_of(turn, workflow, None).await
+    pub(crate) async fn needs(
+        &self,
+        turn: Turn,
+        workflow: &str,
+        sent_models: &BTreeSet<String>,
+    ) -> Result<Needs, Refusal> {
+        self.needs_of(turn, workflow, sent_models, None).await
     }
 
     /// The same, or else those of a `question` about it.
@@ -147,13 +158,15 @@ impl Plans {
         &self,
         turn: Turn,
         workflow: &str,
+        sent_models: &BTreeSet<String>,
         question: Option<&baton_sql::Question>,
     ) -> Result<Needs, Refusal> {
         let parse = || {
-            let (workflow, question) = (workflow.to_owned(), question.cloned());
-            self.dry_runs.run(turn, move || dry_run::needs(workflow, question))
+            let (workflow, sent_models, question) = (workflow.to_owned(), sent_models.clone(), question.cloned());
+            self.dry_runs.run(turn, move || dry_run::needs(workflow, sent_models, question))
         };
-        let key = (workflow.len() <= MAX_WORKFLOW_BYTES).then(|| baton_protocol::codec::encode(&(workflow, question)));
+        let key = (workflow.len() <= MAX_WORKFLOW_BYTES)
+            .then(|| baton_protocol::codec::encode(&(workflow, sent_models, question)));
         let key = key.map(|texts| Digest::of(&texts));
         self.needs.get(key).get_or_try_init(parse).await.cloned()
     }

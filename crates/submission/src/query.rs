@@ -28,7 +28,7 @@ impl Submission {
         mut captor: impl Captor,
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let turn = Turn::brief(&request.owner, &request.id);
-        let needs = plans.needs_of(turn, &request.workflow, Some(&question)).await?;
+        let needs = plans.needs_of(turn, &request.workflow, &Default::default(), Some(&question)).await?;
         let (params, paths) = (needs.params(&request.params)?, needs.paths);
         // A data root that nothing is read from need be none that workers may open.
         let own_roots = paths.iter().map(|input| input.root.as_deref()).collect::<Option<Vec<_>>>();
@@ -37,7 +37,8 @@ impl Submission {
         let mut cleared = Cleared::by_each_name(captor.clearance(), data, &paths)?;
         paths.iter().filter(|it| it.spec.is_captured()).for_each(|input| captor.announce(&input.spec, None));
 
-        let (surveys, scopes) = pinning::survey(root, &paths, |_| None, table_bytes, captor, &mut cleared).await?;
+        let (surveys, scopes) =
+            pinning::survey(root, (&paths, &request.models), |_| None, table_bytes, captor, &mut cleared).await?;
         for (input, survey) in paths.iter().zip(&surveys) {
             survey.as_ref().map_err(|error| pinning::refusal(input, error, Origin::Here, data))?;
         }

@@ -99,7 +99,7 @@ impl Cleared {
                 BTreeSet::from_iter(is_written_by_runs(|name| columns.index_of(name).is_ok()).then_some(ANYWHERE))
             }
             // A topic has only its connection, and a run's sources are added with its [capture](Captor::capture).
-            Some(Service::Kafka(_) | Service::Run { .. }) => BTreeSet::new(),
+            Some(Service::Kafka(_) | Service::Run { .. } | Service::Sent { .. }) => BTreeSet::new(),
         };
         self.clearance.add_places(&mut self.sources, &input.name, &places)
     }

@@ -1,6 +1,6 @@
 //! A submitted workflow with its pinned inputs.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use baton_connectors::{File, InputError, InputSpec, Snapshot};
 use baton_host::Turn;
@@ -16,6 +16,7 @@ use baton_protocol::{
     params::Params,
     real_places::RealPlaces,
     review::Tables,
+    sent_models::SentModels,
     stored::{Stored, format8},
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
@@ -29,6 +30,7 @@ use crate::{
     filters,
     pinning::{self, Pinning},
     reach::Reach,
+    sent_models,
     sources::{Cleared, Groups},
 };
 
@@ -37,11 +39,13 @@ pub fn check(
     workflow: &str,
     data: &str,
     settings: &Params,
+    models: &SentModels,
     look_at: impl Fn(&InputSpec) -> Result<Snapshot, InputError>,
 ) -> Result<Arc<Graph>, Refusal> {
-    let needs = dry_run::needs(workflow.into(), None)?;
+    let needs = dry_run::needs(workflow.into(), sent_models::names(models, None), None)?;
     let (params, paths) = (needs.params(settings)?, needs.paths);
-    let surveys = paths.iter().map(|input| look_at(&input.spec)).collect();
+    let mut sent = sent_models::read(models, &paths)?;
+    let surveys = paths.iter().map(|input| sent.remove(&input.name).unwrap_or_else(|| look_at(&input.spec))).collect();
     let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
     let summary = pinning::prune_here(&paths, &mut definition, inputs)?;
     definition.drop_values(&summary);
@@ -63,6 +67,9 @@ pub struct Definition {
     pub edition: u32,
     /// Without their files, which go only to the workers that read them.
     pub inputs: Vec<Snapshot>,
+    /// The names of those that are models which came with its request, or with an ancestor's.
+    #[serde(default)]
+    pub sent_models: BTreeSet<String>,
     /// For a fork: the types of its parent's tables, where its parameters would change them.
     #[serde(default)]
     pub kept_types: KeptTypes,
@@ -188,11 +195,12 @@ impl Definition {
         let diagnostic = |(input, pin): (&InputPath, &Result<Snapshot, InputError>)| {
             Some(pinning::diagnostic(input, pin.as_ref().err()?, data))
         };
+        let sent_models = BTreeSet::from_iter(paths.iter().filter(|it| it.spec.is_sent()).map(|it| it.name.clone()));
         let mut diagnostics: Vec<_> = paths.iter().zip(&pins).filter_map(diagnostic).collect();
         if !diagnostics.is_empty() {
             let mut known = Vec::from_iter(pins.into_iter().map(Result::ok));
             known.iter_mut().flatten().for_each(|input| input.files.clear());
-            diagnostics.extend(dry_run::diagnostics(workflow.into(), params, known));
+            diagnostics.extend(dry_run::diagnostics(workflow.into(), sent_models, params, known));
             return Err(Refusal::Diagnostics(diagnostics));
         }
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
@@ -208,7 +216,15 @@ impl Definition {
         };
         let pinned = paths.iter().zip(&mut inputs).map(take_files).collect();
         Ok((
-            Self { workflow: workflow.into(), data: data.into(), params, edition: EDITION, inputs, ..Self::default() },
+            Self {
+                workflow: workflow.into(),
+                data: data.into(),
+                params,
+                edition: EDITION,
+                inputs,
+                sent_models,
+                ..Self::default()
+            },
             pinned,
         ))
     }
@@ -243,7 +259,7 @@ impl Definition {
 
     /// Only for a workflow that was accepted. If this release can no longer parse it, the inputs are numbered.
     pub fn input_names(&self) -> Vec<String> {
-        match Workflow::parse(&self.workflow) {
+        match Workflow::parse_with_models(&self.workflow, &self.sent_models) {
             Ok(workflow) => workflow.inputs().iter().map(|input| input.name.clone()).collect(),
             Err(_) => (1..=self.inputs.len()).map(|number| number.to_string()).collect(),
         }
@@ -264,7 +280,7 @@ impl Definition {
         if let Some(question) = &self.question {
             return Workflow::answering(&self.workflow, &self.params, question);
         }
-        let workflow = Workflow::parse(&self.workflow)?.with_params(&self.params);
+        let workflow = Workflow::parse_with_models(&self.workflow, &self.sent_models)?.with_params(&self.params);
         let workflow = workflow.with_kept_types(self.kept_types.schemas());
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
@@ -317,7 +333,7 @@ impl Submission {
         may_compile: impl FnOnce(&Definition),
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
-        let needs = plans.needs(turn, &request.workflow).await?;
+        let needs = plans.needs(turn, &request.workflow, &sent_models::names(&request.models, basis.as_ref())).await?;
         let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
         settings.extend(request.params.clone());
         let (params, mut paths) = (needs.params(&settings)?, needs.paths);
@@ -326,7 +342,8 @@ impl Submission {
         let inherited = match &basis {
             Some(basis) => {
                 cleared.sources.add(basis.sources)?;
-                let old = plans.needs(turn, &basis.parent.definition.workflow).await?.paths;
+                let Definition { workflow, sent_models, .. } = &basis.parent.definition;
+                let old = plans.needs(turn, workflow, sent_models).await?.paths;
                 let inherited = basis.inherited(root, &old, &paths).await?;
                 basis.place_topics(&old, &mut paths);
                 inherited
@@ -340,7 +357,8 @@ impl Submission {
         }
         let groups = Groups::Known(captor.clearance().groups.as_deref().map(Vec::from));
         let known = |position: usize| Some(basis.as_ref()?.surveyed(inherited[position]?, &paths[position].spec));
-        let (pins, scopes) = pinning::survey(root, &paths, known, table_bytes, captor, &mut cleared).await?;
+        let (pins, scopes) =
+            pinning::survey(root, (&paths, &request.models), known, table_bytes, captor, &mut cleared).await?;
         // A fork is a new run, so what it reads anew gets the types that it has today.
         let parent = parent.filter(|_| basis.as_ref().is_some_and(|basis| basis.kept_types.is_none()));
         let earlier =

@@ -46,6 +46,13 @@ pub enum Service {
     },
     /// A stream of JSON objects.
     Kafka(Topic),
+    /// A model that has come with the request.
+    Sent {
+        /// Its own.
+        name: String,
+        /// The path that the workflow has for it, which may be empty.
+        in_place_of: String,
+    },
 }
 
 /// A Kafka topic, and how it is cut into batches. Times are in milliseconds since 1970.
@@ -110,7 +117,7 @@ impl Service {
         match self {
             Self::Iceberg(table) | Self::Postgres(table) => Some(&table.connection),
             Self::Kafka(topic) => Some(&topic.connection),
-            Self::Run { .. } => None,
+            Self::Run { .. } | Self::Sent { .. } => None,
         }
     }
 }
@@ -122,6 +129,7 @@ impl std::fmt::Display for Service {
             Self::Postgres(ConnectedTable { connection, table }) => write!(out, "postgres:{connection}/{table}"),
             Self::Kafka(topic) => topic.fmt(out),
             Self::Run { id, table } => write!(out, "run:{id}/{table}"),
+            Self::Sent { name, .. } => write!(out, "sent:{name}"),
         }
     }
 }
@@ -172,6 +180,11 @@ impl InputSpec {
     /// Whether its rows cannot be read a second time, so that a submission copies them.
     pub fn is_captured(&self) -> bool {
         matches!(self.service, Some(Service::Postgres(_) | Service::Run { .. }))
+    }
+
+    /// Whether it is a model that has come with the request.
+    pub fn is_sent(&self) -> bool {
+        matches!(self.service, Some(Service::Sent { .. }))
     }
 
     /// Its topic, if it is read from Kafka.

@@ -62,7 +62,7 @@ fn try_compile(source: &Source) -> Result<Arc<Graph>, Refusal> {
             .map_err(|cause| InputError::Denied { path: spec.path.clone(), cause: format!("{cause:#}") }),
         _ => baton_connectors::look_at(&source.data, spec),
     };
-    baton_node::check(&source.workflow.text, &source.data, &source.params, look_at)
+    baton_node::check(&source.workflow.text, &source.data, &source.params, &source.models, look_at)
 }
 
 fn shown(refusal: Refusal, source: &Source, format: Format) -> anyhow::Error {

@@ -49,7 +49,11 @@ pub async fn explain(args: Args, format: Format) -> Result<()> {
             format,
         );
     }
-    let (id, cluster) = parse_id(&args.subject).ok().zip(args.cluster).ok_or_else(|| anyhow!(USAGE))?;
+    let (id, cluster) = parse_id(&args.subject)
+        .ok()
+        .zip(args.cluster)
+        .filter(|_| args.settings.models.is_empty())
+        .ok_or_else(|| anyhow!(USAGE))?;
     let explanation = connect(&cluster, DEFAULT_TIMEOUT_S, &args.insecure)?.explain(&id).await?;
     format.answer(&explanation, show::explanation(&explanation));
     Ok(())

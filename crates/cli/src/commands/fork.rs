@@ -10,6 +10,7 @@ use super::{control::OrderArgs, fix, submit};
 use crate::{
     args::{self, Source, parse_id, parse_setting},
     config,
+    model_files::ModelFiles,
     show::Format,
     state_file::StateFile,
 };
@@ -33,6 +34,8 @@ pub struct Args {
     /// Give a state table the rows of a CSV or Parquet file; may be repeated
     #[arg(long, value_name = "TABLE=FILE", value_parser = StateFile::parse)]
     state: Vec<StateFile>,
+    #[command(flatten)]
+    models: ModelFiles,
     /// Read this input as it is now, and not as the parent fixed it; may be repeated
     #[arg(long, value_name = "INPUT")]
     refresh: Vec<String>,
@@ -58,6 +61,7 @@ pub async fn fork(args: Args, format: Format) -> Result<()> {
         workflow: None,
         params: args::params(&args.set)?,
         state,
+        models: args.models.read()?,
         refresh: args.refresh,
         deliver: args.deliver,
         owner: config::get().owner(),
@@ -66,7 +70,7 @@ pub async fn fork(args: Args, format: Format) -> Result<()> {
         let assembled = args.file.as_ref().map(|file| crate::workflow_file::read(file, format)).transpose()?;
         fork.workflow = assembled.as_ref().map(|assembled| assembled.text.clone());
         let (file, workflow, params) = (file.clone(), assembled.unwrap_or_default(), fork.params.clone());
-        let source = Source { file, workflow, data: String::new(), params };
+        let source = Source { file, workflow, data: String::new(), params, models: Default::default() };
         match run.cluster.client()?.fork(&run.id, uid.as_deref(), &fork).await {
             Err(Error::Refused(Refusal::Diagnostics(all))) if args.fix && fix::mend(&source, &all, format)? => {}
             status => break status.map_err(|error| submit::explain(error, &source, &fork.id, format))?,

@@ -82,7 +82,8 @@ pub async fn sql(mut args: Args, format: Format) -> Result<()> {
         Some(file) => (file.display().to_string(), crate::workflow_file::read(file, format)?),
         None => (String::new(), String::new().into()),
     };
-    let source = Source { file: source.0, workflow: source.1, data, params: params(&args.set)? };
+    let source =
+        Source { file: source.0, workflow: source.1, data, params: params(&args.set)?, models: Default::default() };
     let query = Query {
         sql: args.sql,
         data: source.data.clone(),
@@ -130,7 +131,7 @@ fn explain(query: &Query, source: &Source, diagnostics: &[Diagnostic], format: F
     let own = Vec::from_iter(own.into_iter().map(|it| Diagnostic { line: it.line - before, ..it }));
     let (file, workflow) = ("the query".into(), query.sql.clone().into());
     let own = own.into_iter().map(|it| Diagnostic { cause: it.cause.trim_start_matches("the query: ").into(), ..it });
-    let source = Source { file, workflow, data: String::new(), params: Default::default() };
+    let source = Source { file, workflow, data: String::new(), params: Default::default(), models: Default::default() };
     show::diagnostics(&source, &Vec::from_iter(own), format)
 }
 

@@ -67,6 +67,7 @@ pub async fn sweep(args: Args, format: Format) -> Result<()> {
         workflow: source.workflow.text.clone(),
         data: source.data.clone(),
         values: source.params.iter().map(|(name, list)| (name.clone(), values(list))).collect(),
+        models: source.models.clone(),
         deliver: args.deliver,
         owner: config::get().owner(),
         workers: args.workers,

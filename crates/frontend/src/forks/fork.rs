@@ -24,10 +24,11 @@ impl Worker {
     pub async fn fork(
         &self,
         (id, mut uid): (&str, Option<String>),
-        fork: Fork,
+        mut fork: Fork,
         quote: Quote,
     ) -> Result<RunStatus, Refusal> {
         let (parts, digest) = (&self.parts, fork.digest(id));
+        fork.refresh.extend(fork.models.keys().cloned());
         let entry = parts.registry.get(&fork.id).await.map_err(unavailable)?;
         // Its parent may be gone by now.
         if let Some(record) = entry.live() {
@@ -144,7 +145,8 @@ impl Worker {
         // same values the two workflows then give the same types.
         let (definition, mut plain) = (&parent.submission.definition, request.clone());
         plain.params.retain(|name, _| !definition.params.contains_key(name));
-        let unchanged = Submit { workflow: definition.workflow.clone(), params: Default::default(), ..request.clone() };
+        let (params, models) = Default::default();
+        let unchanged = Submit { workflow: definition.workflow.clone(), params, models, ..request.clone() };
         let unchanged = conceive(unchanged, &[], KeptTypes::None).await?;
         fit(&Shape::of(&unchanged.graph), &conceive(plain, &fork.refresh, KeptTypes::None).await?)?;
         let child = conceive(request, &fork.refresh, KeptTypes::of(&graph)).await?;
@@ -190,6 +192,7 @@ fn request_for(parent: &LoadedRun, fork: &Fork) -> Result<Submit, Refusal> {
         workflow: fork.workflow.as_ref().unwrap_or(&definition.workflow).clone(),
         data: definition.data.clone(),
         params: fork.params.clone(),
+        models: fork.models.clone(),
         owner: fork.owner.clone(),
         workers: None,
     })

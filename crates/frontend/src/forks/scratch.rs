@@ -62,7 +62,15 @@ impl Worker {
         let entry = parts.registry.get(&id).await.map_err(unavailable)?;
         if entry.live().is_none() {
             let (workflow, data, params) = (definition.workflow.clone(), definition.data.clone(), Default::default());
-            let request = Submit { id: id.clone(), workflow, data, params, owner: owner.into(), workers: None };
+            let request = Submit {
+                id: id.clone(),
+                workflow,
+                data,
+                params,
+                models: Default::default(),
+                owner: owner.into(),
+                workers: None,
+            };
             let kinship = Kinship::Scratch { stops_after, queries: queries.clone() };
             let child = self.conceive(parent, request, Descent { kinship, base, refresh: refresh.into() }).await?;
             let graph = child.graph.clone();

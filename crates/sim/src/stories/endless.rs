@@ -72,7 +72,15 @@ impl Analyst {
     async fn work(&mut self, may_stop: &AtomicBool) -> Verdict {
         self.stream.add_verdicts(1).expect("/tmp can be written");
         let (workflow, data, params) = (WORKFLOW.into(), self.stream.root(), Default::default());
-        let submit = Submit { id: "run".into(), workflow, data, params, owner: "ann".into(), workers: Some(3) };
+        let submit = Submit {
+            id: "run".into(),
+            workflow,
+            data,
+            params,
+            models: Default::default(),
+            owner: "ann".into(),
+            workers: Some(3),
+        };
         self.insist(submit, |worker, submit| async move { worker.submit(submit, FIRST_ORDER).await }).await?;
         let mut last = 1;
         self.read("run", 1, 1).await?;

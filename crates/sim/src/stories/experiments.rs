@@ -60,7 +60,12 @@ async fn experiment(cluster: &Cluster, id: String) -> Verdict {
     let mut run = Dial { cluster, id, base: 0, amended: BTreeMap::new(), own: Vec::new() };
     run.insist(|worker, id| async move {
         let (workflow, data, params, owner) = (WORKFLOW.into(), data::complete(), Default::default(), "ann".into());
-        worker.submit(Submit { id, workflow, data, params, owner, workers: Some(3) }, FIRST_ORDER).await
+        worker
+            .submit(
+                Submit { id, workflow, data, params, models: Default::default(), owner, workers: Some(3) },
+                FIRST_ORDER,
+            )
+            .await
     })
     .await?;
     for _ in 0..2 {

@@ -41,6 +41,7 @@ pub fn compile(
     let nodes = std::mem::take(&mut compiler.nodes);
     compiler.refuse_slashes(graph.as_ref().map_or(&nodes, |graph| &graph.nodes));
     graph.iter().for_each(|graph| compiler.refuse_slashes_in_rules(graph));
+    compiler.refuse_unused_models();
     let mut diagnostics = compiler.diagnostics;
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
     diagnostics.dedup();
@@ -347,6 +348,16 @@ impl<'a> Compiler<'a> {
             self.models.insert(position, read.settled(&self.sections.choices[name]).map_err(refusal)?.into());
         }
         Ok(self.models.get(&position).cloned())
+    }
+
+    /// The name of such a model is likely to be misspelt, so that the workflow's own file would be used instead.
+    fn refuse_unused_models(&mut self) {
+        let is_called = |name: &str| self.surveys.values().flat_map(|it| &it.models).any(|it| it.name == name);
+        let unused = self.sections.unlisted_models.iter().find(|name| !is_called(&name.value));
+        if let Some(name) = unused.filter(|_| self.diagnostics.is_empty()) {
+            let cause = format!("the model `{}` is sent, and no query calls it", name.value);
+            self.diagnostics.push(name.diagnostic(cause, "check its name, or list it under `models`"));
+        }
     }
 
     /// A rule set's position in the state, and the type of its weights.

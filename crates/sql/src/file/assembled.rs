@@ -61,7 +61,8 @@ impl Assembled {
     /// `read` gives a file's text, or the cause of a failure.
     pub fn new(workflow: &str, read: impl Fn(&str) -> Result<String, String>) -> Result<Self, Diagnostic> {
         let (whole, workflow) = (workflow, workflow.trim_start_matches('\u{feff}'));
-        let mut inclusions = Sections::read(workflow).map(|sections| sections.inclusions).unwrap_or_default();
+        let mut inclusions =
+            Sections::read(workflow, &Default::default()).map(|sections| sections.inclusions).unwrap_or_default();
         if inclusions.is_empty() {
             return Ok(whole.to_owned().into());
         }

@@ -9,6 +9,7 @@ impl Sections {
     /// See [`crate::Workflow::asking`].
     pub fn ask(&mut self, queries: &[String]) {
         self.sinks.clear();
+        self.unlisted_models.clear();
         if !queries.is_empty() {
             self.tables.iter_mut().for_each(|table| (table.feedback, table.delete) = (None, None));
         }
@@ -16,10 +17,9 @@ impl Sections {
             (self.until, self.iterations) = (None, baton_protocol::ENDLESS);
             return;
         }
-        let text = |value: &str| Text { value: value.into(), line: 1, column: 1, written: value.into() };
         for (query, number) in queries.iter().zip(1..) {
             // No file can give a table this name.
-            let (name, source) = (text(&format!("query {number}")), Some(text(query)));
+            let (name, source) = (Text::unwritten(&format!("query {number}")), Some(Text::unwritten(query)));
             self.define(Definition { is_question: true, ..Definition::new(&name, Kind::Step, source) });
             self.sinks.push(SinkSection { name: name.clone(), from: name, order_by: Vec::new(), destination: None });
         }

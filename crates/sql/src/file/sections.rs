@@ -1,6 +1,9 @@
 //! The sections of a workflow file. Reading goes on after an error, to find the others.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
@@ -45,6 +48,8 @@ pub struct Sections {
     pub inputs: Vec<InputPath>,
     /// For each model, by its name.
     pub choices: BTreeMap<String, baton_models::Choices>,
+    /// Those that are sent, and not under `models`.
+    pub unlisted_models: Vec<Text>,
     pub sinks: Vec<SinkSection>,
     /// The query whose rows take the place of the sinks.
     pub question: Option<Text>,
@@ -108,7 +113,7 @@ pub struct SinkSection {
 }
 
 impl Sections {
-    pub fn read(source: &str) -> Result<Self, Diagnostic> {
+    pub fn read(source: &str, sent_models: &BTreeSet<String>) -> Result<Self, Diagnostic> {
         if source.len() > MAX_FILE_BYTES {
             let (cause, hint) =
                 ("the file is larger than 4 MiB".into(), "put large tables of values in an input".into());
@@ -131,7 +136,7 @@ impl Sections {
         sections.each(params, "`params`", Self::read_param);
         sections.each(functions, "`functions`", Self::read_function);
         sections.each(inputs, "`inputs`", Self::read_input);
-        sections.each(models, "`models`", Self::read_model);
+        sections.read_models(models, sent_models);
         sections.each(state, "`state`", Self::read_state);
         sections.each(carry, "`carry`", Self::read_carried);
         sections.each(steps, "`steps`", |sections, name, query| {
@@ -229,7 +234,7 @@ impl Sections {
     }
 
     /// Reads each entry of a section whose keys are names.
-    fn each(&mut self, section: Option<&Yaml>, what: &str, read: impl Fn(&mut Self, &Text, &Yaml)) {
+    pub(super) fn each(&mut self, section: Option<&Yaml>, what: &str, read: impl Fn(&mut Self, &Text, &Yaml)) {
         for (name, value) in self.entries(section, what) {
             let name = self.table_name(name);
             read(self, &name, value);

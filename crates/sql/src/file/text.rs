@@ -18,6 +18,11 @@ pub struct Text {
 }
 
 impl Text {
+    /// One that is not in the file, and is reported at its start.
+    pub(super) fn unwritten(value: &str) -> Self {
+        Self { value: value.into(), line: 1, column: 1, written: value.into() }
+    }
+
     pub fn diagnostic(&self, cause: impl Into<String>, hint: impl Into<String>) -> Diagnostic {
         Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into(), mend: None }
     }

@@ -30,7 +30,7 @@ use super::{
     functions::REGISTRY,
     long_numbers::unpadded,
     names::resolve,
-    predict::bind_models,
+    predict::{Models, bind_models},
     relations::Relations,
     rewrite::rewrite,
     slashes::{Slash, Slashes},
@@ -47,7 +47,7 @@ pub struct Binder {
     pub tables: HashMap<String, SchemaRef>,
     /// Each one's position in the state, and the type of its weights.
     pub rule_sets: HashMap<String, (usize, DataType)>,
-    pub models: HashMap<String, Arc<baton_models::Forest>>,
+    pub models: Models,
     own_functions: Vec<Arc<ScalarUDF>>,
     planners: Option<Vec<Arc<dyn ExprPlanner>>>,
     relation_planners: Vec<Arc<dyn RelationPlanner>>,
@@ -57,7 +57,7 @@ impl Binder {
     /// The plan, the names of its columns as they were written, and each `/` that must be refused.
     pub fn query(mut self, mut query: Query) -> Result<(LogicalPlan, Vec<String>, Vec<Slash>), Vec<SqlError>> {
         self.own_functions = bind_models(&mut query.syntax, &self.models)?;
-        let resolved = resolve(&mut query.syntax, &self.tables)?;
+        let resolved = resolve(&mut query.syntax, &self.tables, &self.models)?;
         rewrite(&mut query.syntax);
         let slashes = self.follow_slashes(&mut query.syntax);
         for (position, call) in resolved.rule_calls.into_iter().enumerate() {
@@ -71,7 +71,7 @@ impl Binder {
     /// Only the names. The tables need no types for that.
     pub fn names(self, mut query: Query) -> Result<Vec<String>, Vec<SqlError>> {
         bind_models(&mut query.syntax, &self.models)?;
-        Ok(resolve(&mut query.syntax, &self.tables)?.names)
+        Ok(resolve(&mut query.syntax, &self.tables, &self.models)?.names)
     }
 
     fn follow_slashes(&mut self, syntax: &mut impl ast::VisitMut) -> Arc<Slashes> {

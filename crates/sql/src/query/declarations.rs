@@ -68,10 +68,13 @@ impl Declarations {
     }
 
     fn body_of(&self, function: &FunctionText) -> Result<ast::Expr, Vec<SqlError>> {
-        let (mut body, Survey { has_query, rule_sets, .. }) = parse_body(&function.sql, self)?;
+        let (mut body, Survey { has_query, rule_sets, models_by_name, .. }) = parse_body(&function.sql, self)?;
         if has_query || !rule_sets.is_empty() {
             let cause = "a function cannot hold a subquery or a rule set";
             return Err(vec![SqlError::new(cause, "give it that value as an argument")]);
+        } else if let Some(model) = models_by_name.first() {
+            let cause = format!("a function has no FROM, so `{}` cannot take its features by name", model.name);
+            return Err(vec![SqlError::new(cause, "give them after the model, in their order").at(model.span)]);
         }
         place_in_function(&mut body, &function.name);
         self.expand(&mut body)?;

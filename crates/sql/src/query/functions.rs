@@ -99,12 +99,11 @@ impl Registry {
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
-        known.map(String::as_str).filter(|name| ![FIRST, UNTYPED].contains(name)).chain([
-            "rule_score",
-            "rules_hit",
-            "unnest",
-            super::predict::PREDICT,
-        ])
+        known
+            .map(String::as_str)
+            .filter(|name| ![FIRST, UNTYPED].contains(name))
+            .chain(["rule_score", "rules_hit", "unnest"])
+            .chain(super::predict::Output::ALL.map(|it| it.function()))
     }
 
     /// Whether it counts in `UInt64`, which would turn arithmetic with any other integer into decimal arithmetic.

@@ -12,7 +12,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Composite, Declarations, folded, folded_path,
     functions::{REGISTRY, SERIES, rule_function_named},
-    predict::{PREDICT, model_of},
+    predict::{Output, model_of},
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -38,8 +38,10 @@ pub struct Survey {
     pub tables: Vec<Mention>,
     /// The arguments of `rule_score` and `rules_hit`.
     pub rule_sets: Vec<Mention>,
-    /// The first arguments of `predict`.
+    /// The first arguments of `predict` and its like.
     pub models: Vec<Mention>,
+    /// Those of them that are given no features, and so take them by name.
+    pub models_by_name: Vec<Mention>,
     /// `$iteration` and `$last`.
     pub variables: Vec<Mention>,
     /// The parameters, without their `$`.
@@ -209,10 +211,16 @@ impl Surveyor<'_> {
                 return Err(SqlError::new(cause, "choose the rules in the state table's own `start` and `next`"));
             }
             self.survey.rule_sets.push(Mention { name: folded(table), span: table.span, is_path: false });
-        } else if name == PREDICT {
-            let hint = "write `predict(model, feature, ...)`, where `model` is an entry of `models`";
-            let model = model_of(function).ok_or_else(|| SqlError::new("`predict` takes a model first", hint))?;
-            self.survey.models.push(Mention { name: folded(model), span: model.span, is_path: false });
+        } else if Output::named(&name).is_some() {
+            let hint = format!("write `{name}(model)`, where `model` is an entry of `models`");
+            let (_, model, features) =
+                model_of(function).ok_or_else(|| SqlError::new(format!("`{name}` takes a model first"), hint))?;
+            if function.over.is_some() || function.filter.is_some() {
+                return Err(SqlError::new(format!("`{name}` is not an aggregate"), "remove its OVER or FILTER"));
+            }
+            let mention = Mention { name: folded(model), span: model.span, is_path: false };
+            self.survey.models_by_name.extend(features.is_empty().then(|| mention.clone()));
+            self.survey.models.push(mention);
         } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
             // The version names the processor's architecture.
             if scalar.signature().volatility != Volatility::Immutable || name == "version" {

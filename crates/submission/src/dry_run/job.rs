@@ -1,5 +1,6 @@
 //! What the child process does with a workflow.
 
+use std::collections::BTreeSet;
 use std::{fmt::Write, panic::resume_unwind, sync::Arc, thread};
 
 use arrow::datatypes::SchemaRef;
@@ -39,8 +40,9 @@ const MOST_WORKERS: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Job {
-    Needs(String, Option<Question>),
-    Diagnostics(String, Params, Vec<Option<Snapshot>>),
+    // The sets have the names of the models that are sent with the workflow.
+    Needs(String, BTreeSet<String>, Option<Question>),
+    Diagnostics(String, BTreeSet<String>, Params, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
     Predicates(NewPredicates),
     StateRows(Definition, usize, StateRows),
@@ -115,9 +117,9 @@ impl Job {
     /// Gives an encoded `Result<_, Vec<Diagnostic>>`.
     fn run(self) -> Bytes {
         match self {
-            Self::Needs(workflow, question) => reply(needs(&workflow, question.as_ref())),
-            Self::Diagnostics(workflow, params, inputs) => reply(
-                Workflow::parse(&workflow)
+            Self::Needs(workflow, sent, question) => reply(needs(&workflow, &sent, question.as_ref())),
+            Self::Diagnostics(workflow, sent, params, inputs) => reply(
+                Workflow::parse_with_models(&workflow, &sent)
                     .and_then(|workflow| compile(&workflow.with_params(&params), &inputs))
                     .map(drop),
             ),
@@ -148,9 +150,15 @@ fn reply<T: Serialize>(mut outcome: Result<T, Vec<Diagnostic>>) -> Bytes {
     codec::encode(&outcome)
 }
 
-fn needs(workflow: &str, question: Option<&Question>) -> Result<Needs, Vec<Diagnostic>> {
-    let parsed =
-        question.map_or_else(|| Workflow::parse(workflow), |it| Workflow::answering(workflow, &Params::new(), it))?;
+fn needs(
+    workflow: &str,
+    sent_models: &BTreeSet<String>,
+    question: Option<&Question>,
+) -> Result<Needs, Vec<Diagnostic>> {
+    let parsed = question.map_or_else(
+        || Workflow::parse_with_models(workflow, sent_models),
+        |it| Workflow::answering(workflow, &Params::new(), it),
+    )?;
     let Some(extra) = parsed.inputs().get(MAX_INPUTS) else {
         return Ok(Needs { paths: parsed.inputs().to_vec(), defaults: parsed.params().clone() });
     };

@@ -11,6 +11,7 @@ mod predicates;
 mod queue;
 mod state_rows;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use baton_connectors::Snapshot;
@@ -43,17 +44,26 @@ const QUICK_COMPILE: Duration = Duration::from_millis(100);
 pub(crate) fn warm_up() {
     let workflow =
         "{name: w, inputs: {}, loop: {iterations: 1}, steps: {s: SELECT abs(1) AS n}, sinks: {t: {from: s}}}";
-    diagnostics(workflow.into(), Params::new(), Vec::new());
+    diagnostics(workflow.into(), BTreeSet::new(), Params::new(), Vec::new());
 }
 
 /// The workflow's inputs and parameters.
-pub(crate) fn needs(workflow: String, question: Option<baton_sql::Question>) -> Result<Needs, Refusal> {
-    run(&Job::Needs(workflow, question), || ())
+pub(crate) fn needs(
+    workflow: String,
+    sent_models: BTreeSet<String>,
+    question: Option<baton_sql::Question>,
+) -> Result<Needs, Refusal> {
+    run(&Job::Needs(workflow, sent_models, question), || ())
 }
 
 /// The errors that can be found although the inputs with a `None` could not be read.
-pub(crate) fn diagnostics(workflow: String, params: Params, inputs: Vec<Option<Snapshot>>) -> Vec<Diagnostic> {
-    match run::<()>(&Job::Diagnostics(workflow, params, inputs), || ()) {
+pub(crate) fn diagnostics(
+    workflow: String,
+    sent_models: BTreeSet<String>,
+    params: Params,
+    inputs: Vec<Option<Snapshot>>,
+) -> Vec<Diagnostic> {
+    match run::<()>(&Job::Diagnostics(workflow, sent_models, params, inputs), || ()) {
         Err(Refusal::Diagnostics(diagnostics)) => diagnostics,
         _ => Vec::new(),
     }

@@ -90,6 +90,7 @@ async fn prepare(root: &Path, claims: u64) -> Result<Source> {
         workflow: WORKFLOW.to_owned().into(),
         data: data.display().to_string(),
         params: Default::default(),
+        models: Default::default(),
     };
     let spec = Spec { claims, seed: 1, streams: false };
     tokio::task::spawn_blocking(move || baton_datagen::write(&data, &spec)).await??;

@@ -111,6 +111,8 @@ impl VisitorMut for Walk<'_, '_, '_> {
         self.calls -= usize::from(spans_rows(expr));
         if let Some(path) = path_of(expr) {
             *expr = self.resolver.name(path, self.scope());
+        } else if let ast::Expr::Function(function) = expr {
+            self.resolver.add_features(function, self.scope);
         }
         ControlFlow::Continue(())
     }

@@ -5,6 +5,7 @@
 //! each reference becomes `table.column` in those names, and `*`, `USING` and `NATURAL` are spelt out.
 
 mod expression;
+mod features;
 mod from;
 mod items;
 mod join;
@@ -28,7 +29,7 @@ pub use self::{
     sets::SetOperation,
     syntax::alias,
 };
-use super::{folded, quoted, slashes::Repeats};
+use super::{folded, predict::Models, quoted, slashes::Repeats};
 use crate::{sql_error::SqlError, unique::Marks};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -66,13 +67,15 @@ pub struct RuleColumn {
     pub source: datafusion_common::Column,
 }
 
-/// Rewrites `query`, which reads `tables`.
+/// Rewrites `query`, which reads `tables` and calls `models`.
 pub fn resolve(
     query: &mut ast::Query,
     tables: &HashMap<String, SchemaRef>,
+    models: &Models,
 ) -> std::result::Result<Resolved, Vec<SqlError>> {
     let mut resolver = Resolver {
         tables,
+        models,
         with_queries: vec![],
         marks: Marks::default(),
         unnamed_tables: 0,
@@ -89,6 +92,7 @@ pub fn resolve(
 
 struct Resolver<'a> {
     tables: &'a HashMap<String, SchemaRef>,
+    models: &'a Models,
     /// Those that are in scope, the innermost last.
     with_queries: Vec<WithQuery>,
     marks: Marks,

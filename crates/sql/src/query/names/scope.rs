@@ -158,9 +158,14 @@ impl<'a> Scope<'a> {
         }
     }
 
-    /// What a rule may name: the `FROM`, or in a query without one that of the query around it.
+    /// The columns of the `FROM`, or in a query without one those of the query around it.
+    pub fn nearest_columns(self) -> &'a [Column] {
+        self.chain().map(|scope| scope.columns).find(|it| !it.is_empty()).unwrap_or_default()
+    }
+
+    /// What a rule may name.
     pub fn rule_columns(self) -> Vec<RuleColumn> {
-        let columns = self.chain().map(|scope| scope.columns).find(|it| !it.is_empty()).unwrap_or_default();
+        let columns = self.nearest_columns();
         let entry = |column: &Column, table| {
             let source = datafusion_common::Column::new(
                 Some(datafusion_common::TableReference::bare(&*column.unique_table)),

@@ -1,0 +1,64 @@
+"""Models in memory, as the files that the `baton` command sends."""
+
+import contextlib
+import json
+import os
+import sys
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from ._errors import BatonError
+
+Models = Mapping[str, Any]
+
+
+@contextlib.contextmanager
+def model_options(models: Models | None) -> Iterator[list[str]]:
+    """`--model` for each. It is a path, a file's bytes, or a booster or an estimator of LightGBM or XGBoost."""
+    if models is None:
+        yield []
+        return
+    if not isinstance(models, Mapping) or not all(isinstance(name, str) and "=" not in name for name in models):
+        raise BatonError('`models` is a dict from names to models, as in `{"gbm": booster}`')
+    with tempfile.TemporaryDirectory() as folder:
+        yield [
+            f"--model={name}={_as_file(name, model, Path(folder, str(number)))}"
+            for number, (name, model) in enumerate(models.items())
+        ]
+
+
+def _as_file(name: str, model: Any, spare: Path) -> str:
+    if isinstance(model, str | os.PathLike):
+        return str(os.fspath(model))
+    try:
+        spare.write_bytes(_contents(model))
+    except ValueError as error:
+        raise BatonError(f"cannot send the model `{name}`: {error}") from error
+    return str(spare)
+
+
+def _contents(model: Any) -> bytes:
+    # Whoever has such a model has imported its library.
+    lightgbm, xgboost = sys.modules.get("lightgbm"), sys.modules.get("xgboost")
+    if isinstance(model, bytes | bytearray):
+        return bytes(model)
+    if lightgbm and isinstance(model, lightgbm.LGBMModel):
+        return _contents(model.booster_)
+    if lightgbm and isinstance(model, lightgbm.Booster):
+        return str(model.model_to_string()).encode()
+    if xgboost and isinstance(model, xgboost.XGBModel):
+        # A saved file would lack its `missing`, and could be a booster's, which also counts rounds after the best.
+        missing = None if model.missing is None else float(model.missing)
+        return _of_xgboost(model.get_booster(), json.dumps({"is_estimator": True, "missing": missing}))
+    if xgboost and isinstance(model, xgboost.Booster):
+        return _of_xgboost(model, None)
+    raise ValueError(f"it is a {type(model).__name__}; give a path, or a model of LightGBM or XGBoost")
+
+
+def _of_xgboost(booster: Any, estimator: str | None) -> bytes:
+    if booster.attr("scikit_learn") != estimator:
+        booster = booster.copy()
+        booster.set_attr(scikit_learn=estimator)
+    return bytes(booster.save_raw("json"))
