@@ -123,6 +123,17 @@ steps:
     assert "the query:2:6: there is no table `scoerd`" in refused.stderr and "did you mean `scored`" in refused.stderr
 
 
+def test_an_input_with_options_or_from_a_run_comes_from_a_workflow(cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("n\n1\n2\n3\nnone\n4\n5\nx\n")
+    assert "--workflow" in cluster.command("sql", "FROM 't.csv'", "--data", tmp_path, check=False).stderr
+    (tmp_path / "w.yaml").write_text("inputs: {t: {path: t.csv, csv: {nulls: [none, x]}}}\nsinks: {o: {from: t}}")
+    run = cluster.submit(tmp_path / "w.yaml", tmp_path)
+    cluster.wait_for_phase(run, "finished")
+    (tmp_path / "later.yaml").write_text(f"inputs: {{t: {{run: {run}, table: sinks/o}}}}")
+    for file in "w.yaml", "later.yaml":
+        assert tuples(rows(cluster, "SELECT sum(n) FROM t", tmp_path, "--workflow", tmp_path / file)) == [(15,)]
+
+
 @pytest.mark.parametrize(
     ("query", "words"),
     [
@@ -156,6 +167,10 @@ def test_python(cluster, claims):
         assert answer.to_polars().rows() == [(6, None), (5, "<b>")]
     assert "<td>6</td><td>NULL</td></tr><tr><td>5</td><td>&lt;b&gt;</td>" in answer._repr_html_()
     assert tuples(sql("SELECT sum(claim_id) FROM notes", notes=notes.head(1).to_pandas()).to_arrow()) == [(5,)]
+    # Its batches come through several pipes.
+    many = sql("SELECT claim_id, notes FROM 'claims/' ORDER BY 1 DESC", data=claims).to_arrow()
+    assert many["claim_id"].num_chunks > 3 and many["claim_id"].to_pylist() == list(range(99_999, -1, -1))
+    assert sql("SELECT 1 AS n WHERE false").to_arrow().shape == (0, 1)
     with pytest.raises(client.WorkflowError) as refusal:
         sql("SELECT absent FROM notes", notes=notes)
     assert [(it.line, it.column) for it in refusal.value.diagnostics] == [(1, 8)]

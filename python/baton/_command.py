@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import tempfile
 import warnings
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Iterator, Mapping, Sequence
 from decimal import Decimal
 from typing import IO, Any
 
@@ -32,10 +32,12 @@ def binary() -> str:
 
 
 @contextlib.contextmanager
-def output(*arguments: object, variables: Mapping[str, str] | None = None, given: bytes = b"") -> Iterator[IO[bytes]]:
+def output(
+    *arguments: object, variables: Mapping[str, str] | None = None, given: bytes = b"", pipes: Sequence[int] = ()
+) -> Iterator[IO[bytes]]:
     """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C.
 
-    It must read what is `given` on its stdin before it writes much.
+    It must read what is `given` on its stdin before it writes much. It inherits the `pipes`.
     """
     command, environment = [binary(), *map(str, arguments)], {**os.environ, **(variables or {})}
     if any("\0" in argument for argument in command):
@@ -43,7 +45,9 @@ def output(*arguments: object, variables: Mapping[str, str] | None = None, given
     # A file, as a pipe that no one reads would fill up during a long outage.
     with (
         tempfile.TemporaryFile() as notes,
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=notes, env=environment) as it,
+        subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=notes, env=environment, pass_fds=pipes
+        ) as it,
     ):
         assert it.stdin
         assert it.stdout
@@ -106,5 +110,7 @@ class Caller:
         (only,) = answers("explain", "--", id, variables=self._variables)
         return only
 
-    def output(self, verb: str, *arguments: object, given: bytes = b"") -> contextlib.AbstractContextManager[IO[bytes]]:
-        return output(verb, *self._options, *arguments, variables=self._variables, given=given)
+    def output(
+        self, verb: str, *arguments: object, given: bytes = b"", pipes: Sequence[int] = ()
+    ) -> contextlib.AbstractContextManager[IO[bytes]]:
+        return output(verb, *self._options, *arguments, variables=self._variables, given=given, pipes=pipes)

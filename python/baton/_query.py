@@ -1,11 +1,13 @@
 """Queries, on a cluster or on this host."""
 
 import contextlib
+import itertools
 import json
 import os
 import tempfile
 from collections.abc import Mapping
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from typing import IO, Any
 
 import pyarrow as pa
 
@@ -15,6 +17,8 @@ from ._files import Place, Value, as_file
 from ._rows import Rows
 from ._tables import data_root
 from ._values import set_options
+
+_MOST_PIPES = 8
 
 
 def sql(
@@ -68,19 +72,51 @@ def ask(
 
 
 def _read(caller: Caller, query: str, options: list[str]) -> Rows:
-    rows, lines = None, []
-    try:
-        with caller.output("sql", "--json", "--format=arrow", *options, "-", given=query.encode()) as output:
-            if output.peek(1).startswith(b"{"):  # type: ignore[attr-defined]
-                lines = [json.loads(line) for line in output]
-            # The command says why, if the stream ends too soon.
-            with contextlib.suppress(pa.ArrowInvalid, OSError):
-                rows = pa.ipc.open_stream(output).read_all()
-            output.read()
-    except BatonError as error:
-        if diagnostics := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"], it["file"]) for it in lines]:
-            raise WorkflowError(str(error), diagnostics) from None
-        raise
-    if rows is None:
-        raise BatonError("pyarrow cannot read the answer; cast its unusual columns to text")
-    return Rows(rows)
+    """The command deals its batches to several pipes in turn, and each has a thread that reads."""
+    count, lines = min(_MOST_PIPES, len(os.sched_getaffinity(0)) - 1), []
+    with ThreadPoolExecutor(_MOST_PIPES) as threads, contextlib.ExitStack() as stack:
+        readers, writers = [], []
+        for reading, writing in (os.pipe() for _ in range(count - 1)):
+            readers.append(open(reading, "rb"))  # noqa: SIM115
+            writers.append(stack.enter_context(open(writing, "wb")).fileno())
+        others = [threads.submit(_stream, reader) for reader in readers]
+        options = [*options, *(f"--deal-to=/dev/fd/{it}" for it in writers)]
+        try:
+            with caller.output(
+                "sql", "--json", "--format=arrow", *options, "-", given=query.encode(), pipes=writers
+            ) as output:
+                stack.close()
+                if output.peek(1).startswith(b"{"):  # type: ignore[attr-defined]
+                    lines = [json.loads(line) for line in output]
+                first = _stream(output)
+        except BatonError as error:
+            if found := [Diagnostic(it["line"], it["column"], it["cause"], it["hint"], it["file"]) for it in lines]:
+                raise WorkflowError(str(error), found) from None
+            raise
+        streams = [first, *(other.result() for other in others)]
+    if failures := [it for it in streams if isinstance(it, Exception)]:
+        raise BatonError(f"pyarrow cannot read the answer: {failures[0]}")
+    turns = itertools.zip_longest(*(stream.to_batches() for stream in streams))
+    return Rows(pa.Table.from_batches([it for turn in turns for it in turn if it is not None], first.schema))
+
+
+def _stream(pipe: IO[bytes]) -> Any:
+    """A table, or else an exception. If the stream has ended too soon, the command says why."""
+    with pipe:
+        try:
+            return pa.ipc.open_stream(_Pooled(pipe)).read_all()
+        except (pa.ArrowException, OSError) as error:
+            return error
+
+
+class _Pooled:
+    """Reads into Arrow's own memory, which is aligned, and comes in larger pages than that of `bytes`."""
+
+    closed = False
+
+    def __init__(self, pipe: Any) -> None:
+        self._pipe, self.read = pipe, pipe.read
+
+    def read_buffer(self, size: int) -> Any:
+        buffer = pa.allocate_buffer(size)
+        return buffer[: self._pipe.readinto(buffer)]

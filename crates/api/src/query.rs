@@ -6,7 +6,7 @@ use arrow::{
     array::RecordBatch,
     datatypes::{Field, Schema, SchemaRef},
     error::ArrowError,
-    ipc::writer::StreamWriter,
+    ipc::writer::{StreamEncoder, StreamWriter},
 };
 use axum::{
     Extension, Json,
@@ -23,7 +23,7 @@ use baton_frontend::Worker;
 use baton_protocol::queries::{AnswerFrame, Query};
 use baton_types::{convert_for_file, in_stream};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
 use crate::{answer::Answer, csv, guard::Caller, state_json::json_lines};
@@ -48,20 +48,22 @@ pub enum RowFormat {
 }
 
 impl RowFormat {
-    /// The bytes for one frame of an answer that has these `columns`. Those of all frames, in order, make a file.
-    pub fn render(self, columns: &SchemaRef, frame: AnswerFrame) -> Result<Bytes, ArrowError> {
+    /// The bytes for one frame of an answer that has these `columns`, in parts. Those of all frames, in order, make a file.
+    pub fn render(self, columns: &SchemaRef, frame: AnswerFrame) -> Result<Vec<Bytes>, ArrowError> {
         let lines = |records: &mut dyn Iterator<Item = String>| String::from_iter(records.map(|it| it + "\n")).into();
-        Ok(match (self, frame) {
-            (Self::Frames, frame) => frame.encode().concat().into(),
+        Ok(vec![match (self, frame) {
+            (Self::Frames, frame) => return Ok(frame.encode().into()),
             (_, AnswerFrame::Failed(refusal)) => return Err(ArrowError::ExternalError(refusal.into())),
             (Self::Json, AnswerFrame::Rows(rows)) => json_lines(&ipc::from_wire(columns, rows)?)?.into(),
             (Self::Csv, AnswerFrame::Head { .. }) => lines(&mut [csv::plain_header(columns)].into_iter()),
             (Self::Csv, AnswerFrame::Rows(rows)) => lines(&mut csv::plain_records(&ipc::from_wire(columns, rows)?)?),
-            (Self::Arrow, AnswerFrame::Head { .. }) => arrow_message(columns, None)?,
-            (Self::Arrow, AnswerFrame::Rows(rows)) => arrow_message(columns, Some(ipc::from_wire(columns, rows)?))?,
+            (Self::Arrow, AnswerFrame::Head { .. }) => {
+                std::mem::take(StreamWriter::try_new(Vec::new(), &portable(columns))?.get_mut()).into()
+            }
+            (Self::Arrow, AnswerFrame::Rows(rows)) => return arrow_message(&ipc::from_wire(columns, rows)?),
             (Self::Arrow, AnswerFrame::End) => Bytes::from_static(&END_OF_ARROW),
-            (Self::Json | Self::Csv, _) => Bytes::new(),
-        })
+            (Self::Json | Self::Csv, _) => return Ok(Vec::new()),
+        }])
     }
 
     fn media_type(self) -> &'static str {
@@ -74,20 +76,21 @@ impl RowFormat {
     }
 }
 
-/// That of the rows, or else that of the columns. No type of a plan has a dictionary, so each message stands alone.
-fn arrow_message(columns: &Schema, rows: Option<RecordBatch>) -> Result<Bytes, ArrowError> {
+fn portable(columns: &Schema) -> SchemaRef {
     let fields = columns.fields().iter().map(|field| Field::new(field.name(), in_stream(field.data_type()), true));
-    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-    let room = rows.as_ref().map_or(0, |rows| rows.get_array_memory_size() + rows.num_rows() / 8 * rows.num_columns());
-    let mut writer = StreamWriter::try_new(Vec::with_capacity(room + 512 * schema.fields().len()), &schema)?;
-    let mut start = 0;
-    if let Some(rows) = rows {
-        start = writer.get_ref().len();
-        let columns = rows.columns().iter().zip(schema.fields());
-        let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
-        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
-    }
-    Ok(Bytes::from(std::mem::take(writer.get_mut())).slice(start..))
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+/// The rows' own buffers are its parts. No type of a plan has a dictionary, so it depends on no other batch's.
+fn arrow_message(rows: &RecordBatch) -> Result<Vec<Bytes>, ArrowError> {
+    let schema = portable(rows.schema_ref());
+    let columns = rows.columns().iter().zip(schema.fields());
+    let columns = columns.map(|(column, field)| convert_for_file(column, field.data_type()));
+    let rows = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?;
+    let mut encoder = StreamEncoder::try_new(&schema)?;
+    // The first batch comes with the schema.
+    encoder.encode(&rows.slice(0, 0))?;
+    Ok(encoder.encode(&rows)?.into_iter().map(Bytes::from).collect())
 }
 
 #[derive(Default, Deserialize)]
@@ -130,5 +133,7 @@ pub(crate) async fn query(
             rendered.unwrap_or_else(|_| Err(io::Error::other("a value cannot be written")))
         }
     };
-    Ok((headers, Body::from_stream(frames.map(render).buffered(BATCHES_AT_ONCE))).into_response())
+    let rendered = frames.map(render).buffered(BATCHES_AT_ONCE);
+    let pieces = rendered.map_ok(|parts| stream::iter(parts).map(Ok::<_, io::Error>)).try_flatten();
+    Ok((headers, Body::from_stream(pieces)).into_response())
 }

@@ -1,19 +1,20 @@
 //! `sql`.
 
 use std::{
+    fs::File,
     io::{self, IsTerminal, Read, Write},
     os::fd::AsFd,
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef, error::ArrowError};
 use baton_api::RowFormat;
 use baton_client::{Answer, Client, Error};
 use baton_columns::ipc;
 use baton_protocol::{
     queries::{AnswerFrame, Query},
-    view::{Diagnostic, Refusal},
+    view::{Diagnostic, Refusal, Submit},
 };
 use bytes::Bytes;
 use tokio::{
@@ -33,6 +34,8 @@ use crate::{
 
 /// A terminal gets no more rows in a table. Anything else gets a table for each so many.
 const TABLE_ROWS: usize = 1000;
+/// While its cluster comes up, the first worker compiles this, and so has its tables of functions ready.
+const WARM_UP: &str = "{steps: {s: SELECT abs(1) AS n}, sinks: {t: {from: s}}}";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,6 +57,9 @@ pub struct Args {
     /// Write the rows as `baton table` does
     #[arg(long, value_enum)]
     format: Option<Form>,
+    /// Deal the batches in turn to stdout and these pipes, as one is too slow for the Python client
+    #[arg(long, hide = true, requires = "format")]
+    deal_to: Vec<PathBuf>,
     /// Ask there, and start no workers: host:port, with commas between several, or the path of a cluster.json
     #[arg(long, env = "BATON_CLUSTER")]
     cluster: Option<String>,
@@ -105,7 +111,7 @@ pub async fn sql(mut args: Args, format: Format) -> Result<()> {
             error => error.into(),
         })?;
         match rows_as {
-            Some(rows_as) => write(answer, rows_as).await,
+            Some(rows_as) => write(answer, rows_as, &args.deal_to).await,
             None => print_table(answer).await,
         }
     };
@@ -114,7 +120,9 @@ pub async fn sql(mut args: Args, format: Format) -> Result<()> {
     }
     let mut interrupt = Interrupt::catch()?;
     let workers = args.workers.unwrap_or(if resources::cores() < 8 { 2 } else { 4 }).max(2);
-    let cluster = Attached::start(&source.submission(None, Some(workers)), args.memory).await?;
+    let warm_up =
+        Submit { workflow: WARM_UP.into(), params: Default::default(), ..source.submission(None, Some(workers)) };
+    let cluster = Attached::start(&warm_up, args.memory).await?;
     let outcome = interrupt.unless(cluster.watch_over(async { ask(cluster.submitting_client().await?).await })).await;
     cluster.stop().await;
     outcome
@@ -139,44 +147,69 @@ async fn next(answer: &mut Answer) -> Result<Option<Bytes>> {
     answer.next().await.map_err(|error| anyhow!("{error}; the rows so far are only a part of the answer"))
 }
 
-/// Batches are decoded side by side, while one thread writes them in order.
-async fn write(mut answer: Answer, rows_as: RowFormat) -> Result<()> {
-    let (columns, (queue, mut rendered)) = (ipc::schema_of(&answer.columns)?, mpsc::channel(2 * resources::cores()));
-    let writer = spawn_blocking(move || {
-        let mut stdout = std::fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        widen_pipe(&stdout);
-        while let Some(bytes) = rendered.blocking_recv().map(oneshot::Receiver::blocking_recv) {
-            let bytes: Bytes = anyhow::Ok(bytes?)??;
-            match stdout.is_terminal() {
-                true => show::print_records(String::from_utf8_lossy(&bytes).lines().map(Into::into)),
-                false => stdout.write_all(&bytes)?,
-            }
-        }
-        anyhow::Ok(())
-    });
+/// Batches are decoded side by side, and dealt to stdout and the `others` in turn. Each of those has a thread that writes.
+async fn write(mut answer: Answer, rows_as: RowFormat, others: &[PathBuf]) -> Result<()> {
+    let (columns, mut outputs) =
+        (ipc::schema_of(&answer.columns)?, vec![io::stdout().as_fd().try_clone_to_owned()?.into()]);
+    for path in others {
+        outputs.push(File::create(path).with_context(|| format!("cannot write to {}", path.display()))?);
+    }
+    let ahead = (2 * resources::cores()).div_ceil(outputs.len());
+    let begin = |output: File| {
+        let (queue, rendered) = mpsc::channel(ahead);
+        (queue, spawn_blocking(|| write_in_order(rendered, output)))
+    };
+    let (queues, writers): (Vec<_>, Vec<_>) = outputs.into_iter().map(begin).unzip();
     let read = async move {
         let mut frame = AnswerFrame::Head { rows: answer.rows, columns: answer.columns.clone() };
+        let mut turns = queues.chunks(1).cycle();
         loop {
-            let (is_end, columns, (sender, bytes)) =
-                (matches!(frame, AnswerFrame::End), columns.clone(), oneshot::channel());
-            spawn_blocking(move || sender.send(rows_as.render(&columns, frame).map_err(anyhow::Error::from)));
-            if queue.send(bytes).await.is_err() || is_end {
+            let wanting = if let AnswerFrame::Rows(_) = frame { turns.next().unwrap_or_default() } else { &queues[..] };
+            for queue in wanting {
+                let (frame, columns, (sender, parts)) = (frame.clone(), columns.clone(), oneshot::channel());
+                match frame {
+                    AnswerFrame::Rows(_) => drop(spawn_blocking(move || sender.send(rows_as.render(&columns, frame)))),
+                    _ => drop(sender.send(rows_as.render(&columns, frame))),
+                }
+                queue.send(parts).await.context("a writer has stopped")?;
+            }
+            if let AnswerFrame::End = frame {
                 return anyhow::Ok(());
             }
             frame = next(&mut answer).await?.map_or(AnswerFrame::End, AnswerFrame::Rows);
         }
     };
     let read = read.await;
-    writer.await?.context("cannot write the rows").and(read)
+    for writer in writers {
+        writer.await?.context("cannot write the rows")?;
+    }
+    read
 }
 
-/// With the usual 64 KiB, the writer and the reader would mostly wait for each other.
-fn widen_pipe(_file: &std::fs::File) {
+fn write_in_order(
+    mut rendered: mpsc::Receiver<oneshot::Receiver<Result<Vec<Bytes>, ArrowError>>>,
+    output: File,
+) -> Result<()> {
+    // With a pipe's usual 64 KiB, the writer and the reader would mostly wait for each other.
     #[cfg(target_os = "linux")]
     // SAFETY: the descriptor is open, and the call only fails for one that is no pipe.
     unsafe {
-        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(_file), libc::F_SETPIPE_SZ, 1 << 20);
+        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&output), libc::F_SETPIPE_SZ, 1 << 20);
     }
+    let (is_terminal, mut output) = (output.is_terminal(), io::BufWriter::new(output));
+    while let Some(parts) = rendered.blocking_recv() {
+        let parts = parts.blocking_recv()??;
+        if is_terminal {
+            show::print_records(String::from_utf8_lossy(&parts.concat()).lines().map(Into::into));
+            continue;
+        }
+        match parts.iter().try_for_each(|part| output.write_all(part)).and_then(|()| output.flush()) {
+            // The reader has had enough, as `head` does.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(128 + libc::SIGPIPE),
+            written => written?,
+        }
+    }
+    Ok(())
 }
 
 async fn print_table(mut answer: Answer) -> Result<()> {

@@ -169,12 +169,19 @@ fn needs(
 
 fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
+    let for_query = |mut objections: Vec<Diagnostic>| {
+        let is_in_query = |line| definition.question.is_some() && line > definition.workflow.lines().count();
+        for Diagnostic { hint, .. } in objections.iter_mut().filter(|it| is_in_query(it.line)) {
+            *hint = format!("make it an input of a workflow, and read that by its name with --workflow; {hint}");
+        }
+        objections
+    };
     let mut graph =
         compile(&workflow, &Vec::from_iter(definition.inputs.iter().cloned().map(Some))).map_err(|errors| {
             let text = definition.workflow.clone() + definition.question.as_ref().map_or("", |it| &it.sql);
-            [objections::likely_causes(&text, workflow.inputs(), &definition.inputs), errors].concat()
+            [for_query(objections::likely_causes(&text, workflow.inputs(), &definition.inputs)), errors].concat()
         })?;
-    objections::check(&definition.workflow, &graph, workflow.inputs(), &definition.inputs)?;
+    objections::check(&definition.workflow, &graph, workflow.inputs(), &definition.inputs).map_err(for_query)?;
     objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     crate::text_uses::restrict_rules(&mut graph, &definition.inputs);
