@@ -90,6 +90,7 @@ way is taken, and not the rows.
 | a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
+| the columns and cuts of CSV files in a folder (`connectors/src/snapshot.rs`) | the process | the data root, the input's path and options, and each file with the digests of all its bytes, which are read anew | exact |
 | manifests of Delta tables in buckets (`connectors/src/metadata_cache.rs`) | the process | the bucket and data root, the whole request for the replay, and the name, size and ETag of every file in a fresh listing of the log | exact: the sidecars and deletion vectors that those name are never written twice |
 | footers to guess from (the same file) | the process | the object's name and size, and its ETag or its time in the log | speed only |
 | S3 clients and read-ahead (`connectors/src/store/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |

@@ -57,6 +57,7 @@ Each query has a new constant, so nothing of it is cached. These are medians of 
 A binary that is not position-independent would save it, and lose the randomized addresses. A client inside Python would be a second one, with its own retries and certificates. Neither was tried.
 
 The first rows are not quick of every table. All footers are read, as they decide the columns. All cells of a CSV file decide its types, so its first five rows took 1.7 s of 280 MB, each time.
+A worker now remembers that survey under the digests of the bytes. Its first query still took 2.8 s, on a busier host, and later ones 0.14 to 0.30 s, which is mostly the digests.
 
 | rows into Python, in seconds | Baton | DuckDB, on the same three cores |
 | --- | --- | --- |

@@ -97,6 +97,13 @@ def test_describe_and_the_formats(cluster, tmp_path):
     ]
 
 
+def test_a_rewritten_csv_file_gets_its_types_anew(cluster, tmp_path):
+    for cell, wanted in ("123", "BIGINT"), ("1.5", "DOUBLE"), ("123", "BIGINT"):
+        (tmp_path / "t.csv").write_text(f"n\n{cell}\n")
+        os.utime(tmp_path / "t.csv", (1, 1))
+        assert tuples(rows(cluster, "DESCRIBE 't.csv'", tmp_path)) == [("n", wanted)]
+
+
 def test_a_workflow_is_read_as_in_its_first_iteration(cluster, tmp_path):
     for batch in 1, 2:
         (tmp_path / f"feed/{batch}").mkdir(parents=True)

@@ -1,4 +1,5 @@
 //! What recent submissions have learnt from buckets, where each look is a round trip: manifests, and footers to guess from.
+//! Also what they have found in all the cells of CSV files.
 
 use std::collections::VecDeque;
 

@@ -11,8 +11,11 @@ use crate::{
     ColumnMapping, File, InputError, InputSpec, PinnedTopic, block_bytes,
     error::Result,
     file::{Layout, Revision, fingerprint, identity},
-    format::{self, Opener},
-    is_bucket, parallel,
+    format::{
+        self, Opener,
+        sandboxed::{decode, encode},
+    },
+    is_bucket, metadata_cache, parallel,
     root::inside,
     source::{self, Survey},
     store::{Found, folder::on_one_helper},
@@ -302,7 +305,18 @@ pub fn digest(root: &str, files: &[File], block_bytes: u64, omitted: &[String]) 
 
 /// Finds the columns and rows of an input with these `files`, of which none [needs a digest](File::needs_early_digest) for that.
 /// Every Parquet footer is read, and all of a CSV file.
-pub fn survey(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
+pub fn survey(root: &str, spec: &InputSpec, files: Vec<File>) -> Result<Snapshot, InputError> {
+    // Every cell of such files is parsed for its type, which takes far longer than their digests have.
+    let is_pinned_text = |file: &File| file.has_header_row() && file.digests().is_some();
+    if files.is_empty() || spec.is_model || spec.service.is_some() || !files.iter().all(is_pinned_text) {
+        return survey_anew(root, spec, files);
+    }
+    let key = fingerprint(("survey", root, spec, &files));
+    let surveyed = metadata_cache::get_or_make(key, || Ok(encode(&survey_anew(root, spec, files)?).into()))?;
+    Ok(decode(&surveyed))
+}
+
+fn survey_anew(root: &str, spec: &InputSpec, mut files: Vec<File>) -> Result<Snapshot, InputError> {
     if let Some(topic) = spec.topic() {
         let (survey, topic) = source::kafka::survey(topic, spec)?;
         // Its name and its times tell it from the run's other topics, as their files would.
