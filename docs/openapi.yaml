@@ -710,6 +710,7 @@ components:
         sink: {type: string}
         connection: {type: string}
         table: {type: string}
+        key: {type: array, items: {type: string}, description: The columns by which a row replaces another.}
         version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
         rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}

@@ -56,6 +56,7 @@ pub use column::{
     is_stored_as_ints,
 };
 pub use eval::Kernels;
+pub use eval::failing_row::with_rows;
 pub use evaluator::Evaluator;
 pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, check_wanted, use_sandboxes};

@@ -141,10 +141,16 @@ impl SinkWriter {
             }
         }
         if own.last != theirs.last || doubtful.unexplained(own.digest ^ theirs.digest) != 0 {
+            // With a key, the rows that are to go may have replaced sound ones, which must then come again.
+            let kept = if run.keyed_sinks().next().is_some() {
+                self.worker.last_removed_version(&run.id).await?
+            } else {
+                sound
+            };
             return Err(RetryableFailure::Other(format!(
                 "this run differs, somewhere after version {sound}, from the {} versions that another cluster has delivered. To have \
-                 its own rows instead, remove those with the _uid {} and a _version above {sound} from its tables, and then set that \
-                 uid's version in baton_progress to {sound}",
+                 its own rows instead, remove those with the _uid {} and a _version above {kept} from its tables, and then set that \
+                 uid's version in baton_progress to {kept}",
                 theirs.last, run.uid
             )));
         } else if own.digest != theirs.digest && doubtful.0.len() > EmptyVersions::MOST {

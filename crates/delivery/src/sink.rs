@@ -71,6 +71,7 @@ pub trait Session: Send + Sync {
 
     /// Adds rows to a table, within the transaction. It fails if the table would change a value. Rows that the table
     /// silently does not take are counted in the run's progress. Gives their [`Kind::digest`].
+    /// With a key, a row replaces the one that has it, unless that is from a run that was submitted later.
     async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<u64>;
 
     /// Adds the transaction's receipt to the run's. Then makes that, the rows and the progress visible and durable, all or none.
@@ -92,7 +93,15 @@ pub struct Run {
     pub id: String,
     pub uid: String,
     pub connection: String,
+    pub submitted_at_ms: u64,
     pub sinks: Vec<Delivery>,
+}
+
+impl Run {
+    /// Those of its sinks whose rows replace others.
+    pub fn keyed_sinks(&self) -> impl Iterator<Item = &Delivery> {
+        self.sinks.iter().filter(|sink| !sink.key.is_empty())
+    }
 }
 
 /// What a database says of a run.

@@ -207,7 +207,7 @@ impl SinkWriter {
 
     fn run_of(&self, run: &RunStatus) -> Run {
         let (id, uid, connection) = (run.id.clone(), run.uid.clone(), self.connection.name.clone());
-        Run { id, uid, connection, sinks: run.deliveries.clone() }
+        Run { id, uid, connection, submitted_at_ms: run.submitted_at_ms, sinks: run.deliveries.clone() }
     }
 
     /// Returns when the database has all that is saved, and no more has soon followed.

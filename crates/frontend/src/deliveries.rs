@@ -262,7 +262,7 @@ pub(crate) async fn report(parts: &Parts, connection: &str) -> Result<Option<Rep
 #[test]
 fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
     let uid = |number: usize| Digest(number as u128).to_string();
-    let destination = Destination { sink: "s".into(), connection: "claims".into(), table: "t".into() };
+    let destination = Destination { sink: "s".into(), connection: "claims".into(), table: "t".into(), key: vec![] };
     let run = |number| RunStatus {
         id: format!("run-{number}"),
         uid: uid(number),

@@ -34,7 +34,7 @@ pub struct Graph {
     pub state: Vec<StateTable>,
     /// The carried tables.
     pub carried: Vec<CarriedTable>,
-    /// The sinks.
+    /// The [sinks that are released](Self::released_sinks), and then the checks.
     pub sinks: Vec<Sink>,
     /// One boolean column, over [`Relation::State`] only.
     pub until: Option<NodeId>,
@@ -123,6 +123,8 @@ pub struct Sink {
     pub order_by: Vec<usize>,
     /// Whether a text with U+0000 is an error, as the sink goes to a database that cannot hold one.
     pub refuses_nul: bool,
+    /// If it is a check: any row fails its iteration, and it is no part of the output.
+    pub check: Option<Check>,
     /// Set if its rows answer a query, and are not saved.
     pub answer: Option<Answer>,
 }
@@ -134,6 +136,33 @@ pub struct Answer {
     pub columns: usize,
     /// For each of [`Sink::order_by`]: whether the greatest comes first, and whether NULLs do. With none, any order will do.
     pub directions: Vec<(bool, bool)>,
+}
+
+/// What a row of a check means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    /// It is one of the workflow's `checks`.
+    Written,
+    /// The sink of the same name has this key twice, or it has a NULL.
+    Key,
+}
+
+impl Graph {
+    /// Those that clients get.
+    pub fn released_sinks(&self) -> &[Sink] {
+        &self.sinks[..self.sinks.partition_point(|sink| sink.check.is_none())]
+    }
+}
+
+impl Sink {
+    /// What people call it.
+    pub fn noun(&self) -> &'static str {
+        match self.check {
+            None => "sink",
+            Some(Check::Written) => "check",
+            Some(Check::Key) => "key of",
+        }
+    }
 }
 
 /// One operator.

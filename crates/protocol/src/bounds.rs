@@ -10,6 +10,8 @@ pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 pub const MAX_RUN_WORKERS: usize = 2048;
 /// The most sinks of one workflow that go to a database.
 pub const MAX_DESTINATIONS: usize = 64;
+/// The most that the names in such a sink's key take as JSON.
+pub const MAX_KEY_BYTES: usize = 256;
 /// The most shards of one run that have left slow workers.
 pub const MAX_MOVED_SHARDS: usize = 8192;
 /// A run keeps its plan if the statistics for a better one take more than this.
@@ -92,7 +94,8 @@ mod tests {
         let full_disks = [retry_status.unable.clone(), vec![long(MAX_LABEL_BYTES)]].concat();
         let crowded = Some((long(MAX_LABEL_BYTES), MOST));
         let shortfall = Shortfall { table_bytes: MOST, wanted_workers: usize::MAX, full_disks, crowded };
-        let destination = Destination { sink: long(128), connection: long(24), table: long(127) };
+        let key = vec![long(MAX_KEY_BYTES)];
+        let destination = Destination { sink: long(128), connection: long(24), table: long(127), key };
         let amendment =
             Amendment { id: long(128), version: MOST, table: usize::MAX, rows: DIGEST, by: full(), at_ms: MOST };
         let record = RunRecord {

@@ -34,6 +34,11 @@ pub fn is_valid_connection(name: &str) -> bool {
     (1..=24).contains(&name.len()) && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
 }
 
+/// Whether a run's record has room for a key with these columns.
+pub fn has_room_for_key(columns: &[&str]) -> bool {
+    serde_json::to_vec(columns).is_ok_and(|json| json.len() <= crate::bounds::MAX_KEY_BYTES)
+}
+
 /// The environment variable that gives a worker a connection's URL.
 pub fn variable(connection: &str) -> String {
     format!("BATON_POSTGRES_{}", connection.to_ascii_uppercase())
@@ -48,6 +53,9 @@ pub struct Destination {
     pub connection: String,
     /// `table` or `schema.table`.
     pub table: String,
+    /// The columns by which a row replaces another. Without any, rows are appended.
+    #[serde(default)]
+    pub key: Vec<String>,
 }
 
 /// How far a sink has been delivered, as `baton status` shows it.
@@ -59,6 +67,9 @@ pub struct Delivery {
     pub connection: String,
     /// `table` or `schema.table`.
     pub table: String,
+    /// The columns by which a row replaces another. Without any, rows are appended.
+    #[serde(default)]
+    pub key: Vec<String>,
     /// The newest version that the database had when it was last asked, or 0.
     pub version: Version,
     /// Why delivery waits.
@@ -130,8 +141,8 @@ pub enum Wanted {
 impl Destination {
     /// The delivery, before any report.
     pub fn unreported(&self) -> Delivery {
-        let Self { sink, connection, table } = self.clone();
-        Delivery { sink, connection, table, version: 0, reason: None, rows_not_taken: None, values_adjusted: None }
+        let Self { sink, connection, table, key } = self.clone();
+        Delivery { sink, connection, table, key, version: 0, reason: None, rows_not_taken: None, values_adjusted: None }
     }
 }
 

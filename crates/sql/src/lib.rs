@@ -12,6 +12,7 @@ mod file;
 mod kernels;
 mod lower;
 mod params;
+mod paths;
 mod predicate;
 mod query;
 mod sql_error;
@@ -29,6 +30,7 @@ pub use crate::{
     compile::unseen_rules,
     file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS, Question, additions_to_input},
     params::with_settings,
+    paths::fill_path,
     predicate::Predicates,
     query::{FunctionText, scalar_function},
     types::type_name,
@@ -58,6 +60,16 @@ pub struct InputPath {
     pub line: usize,
     /// Its column, from 1.
     pub column: usize,
+}
+
+impl InputPath {
+    /// Puts these parameters into its path. See [`fill_path`].
+    pub fn fill(&mut self, params: &Params) -> Result<(), String> {
+        if self.spec.service.is_none() {
+            self.spec.path = fill_path(&self.spec.path, params)?;
+        }
+        Ok(())
+    }
 }
 
 /// A query, and where in the file it begins.
@@ -132,7 +144,8 @@ impl Workflow {
         let mut workflow = Self::parse(if text.trim().is_empty() { "{}" } else { text })?.with_params(params);
         workflow.bytes += question.sql.len();
         query::with_stack_for(workflow.bytes, || workflow.sections.answer(question, text.lines().count() + 1))?;
-        Ok(workflow)
+        // The query has brought paths of its own.
+        Ok(workflow.with_params(params))
     }
 
     /// Its parameters, with their defaults.
@@ -140,9 +153,13 @@ impl Workflow {
         &self.sections.params
     }
 
-    /// The same with a run's parameters, as [`with_settings`] gives them.
+    /// The same with a run's parameters, as [`with_settings`] gives them. They are put into its paths.
     pub fn with_params(mut self, params: &Params) -> Self {
         self.sections.params.extend(params.clone());
+        for input in &mut self.sections.inputs {
+            // No run is accepted with a value that does not fit.
+            _ = input.fill(params);
+        }
         self
     }
 
@@ -200,7 +217,8 @@ impl Workflow {
         let named = self.sections.sinks.iter().filter_map(|sink| {
             let to = sink.destination.as_ref()?;
             let [sink, connection, table] = [&sink.name, &to.connection, &to.table].map(|it| it.value.to_string());
-            Some((Destination { sink, connection, table }, to.connection.line, to.connection.column))
+            let key = to.key.iter().map(|column| column.value.to_string()).collect();
+            Some((Destination { sink, connection, table, key }, to.connection.line, to.connection.column))
         });
         named.collect()
     }

@@ -3,12 +3,18 @@
 use std::collections::BTreeSet;
 
 use baton_connectors::{File, InputSpec, Snapshot};
+use baton_host::Turn;
 use baton_inputs::{DataRoot, Origin, Surveyed, survey_input};
-use baton_protocol::{Version, access::Sources, params::Params, view::Refusal};
-use baton_sql::InputPath;
+use baton_protocol::{
+    Version,
+    access::Sources,
+    params::Params,
+    view::{Refusal, Submit},
+};
+use baton_sql::{InputPath, fill_path};
 use baton_types::DeclaredColumn;
 
-use crate::{Definition, KeptTypes, PinnedInput, Submission, Summary, reach::Reach};
+use crate::{Definition, KeptTypes, PinnedInput, Plans, Submission, Summary, dry_run::Needs, reach::Reach};
 
 /// Before it, a pin could have wrong partition values, take a stored column for a missing one, or hold a misread model or
 /// PostgreSQL value.
@@ -96,11 +102,6 @@ impl Basis<'_> {
         Ok(positions)
     }
 
-    /// The parent's values of those parameters that have `defaults` in the new workflow.
-    pub(crate) fn settings(&self, defaults: &Params) -> Params {
-        self.parent.definition.params.clone().into_iter().filter(|(name, _)| defaults.contains_key(name)).collect()
-    }
-
     /// The parent's input at this position, in place of a new survey. It is pruned anew.
     pub(crate) fn surveyed(&self, position: usize, spec: &InputSpec) -> Surveyed {
         let (input, mut snapshot) = (&self.parent.inputs[position], self.parent.definition.inputs[position].clone());
@@ -127,7 +128,7 @@ impl Basis<'_> {
 
     /// Like [`Self::finish`], it names every field, so that a new one is not forgotten.
     pub(crate) fn shape(&self, derived: &mut Definition) {
-        // See `settings`, `surveyed` and `sent_models::names`. The request has the workflow and the data root.
+        // See `params`, `surveyed` and `sent_models::names`. The request has the workflow and the data root.
         let Definition {
             kept_types,
             queries,
@@ -180,6 +181,34 @@ impl Basis<'_> {
             derived.demand.workers = demand.workers;
         }
     }
+}
+
+impl Plans {
+    /// The inputs of the `parent` to which the parameters of a `request` that is derived from it give another path.
+    pub async fn moved_inputs(&self, parent: &Definition, request: &Submit) -> Result<Vec<String>, Refusal> {
+        let turn = Turn::brief(&request.owner, &request.id);
+        let sent = request.models.keys().chain(&parent.sent_models).cloned().collect();
+        let old = self.needs(turn, &parent.workflow, &parent.sent_models).await?;
+        let new = self.needs(turn, &request.workflow, &sent).await?;
+        let params = params(&new, Some(parent), request)?;
+        let is_kept =
+            |input: &InputPath| new.paths.iter().any(|it| (&it.name, &it.spec.path) == (&input.name, &input.spec.path));
+        let moved = old.paths.iter().filter(|input| is_kept(input) && moves(input, &parent.params, &params));
+        Ok(moved.map(|input| input.name.clone()).collect())
+    }
+}
+
+/// All the parameters of a request. Those that it does not set have the `parent`'s values, if there is one.
+pub(crate) fn params(needs: &Needs, parent: Option<&Definition>, request: &Submit) -> Result<Params, Refusal> {
+    let mut settings = parent.map(|parent| parent.params.clone()).unwrap_or_default();
+    settings.retain(|name, _| needs.defaults.contains_key(name));
+    settings.extend(request.params.clone());
+    needs.params(&settings)
+}
+
+/// Whether an input, as it is written, has one path with the `old` parameters and another with the `new`.
+pub(crate) fn moves(input: &InputPath, old: &Params, new: &Params) -> bool {
+    input.spec.service.is_none() && fill_path(&input.spec.path, old) != fill_path(&input.spec.path, new)
 }
 
 /// Whether the `new` input can take over the snapshot of the `old`. It may add to `columns` and `optional`, and a stream

@@ -10,7 +10,7 @@ const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
 pub(crate) fn tables(workflow: &Workflow, graph: &Graph) -> Tables {
     Tables {
         state: graph.state.iter().map(state_table).collect(),
-        sinks: graph.sinks.iter().map(|table| sink(graph, table)).collect(),
+        sinks: graph.released_sinks().iter().map(|table| sink(graph, table)).collect(),
         steps: workflow.steps(),
     }
 }

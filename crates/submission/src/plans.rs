@@ -101,8 +101,8 @@ impl Plans {
         let turn = Turn::brief(&request.owner, &request.id);
         let Ok(needs) = self.needs_of_request(request).await else { return };
         let Ok(params) = needs.params(&request.params) else { return };
-        let preview =
-            move |root: &str| needs.paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
+        let Ok(paths) = needs.paths(&params) else { return };
+        let preview = move |root: &str| paths.iter().map(|it| baton_connectors::preview(root, &it.spec)).collect();
         match (DataRoot { inputs, name: &request.data, turn }).with(preview).await {
             Some(inputs) if request.workflow.len() <= MAX_WORKFLOW_BYTES => {
                 let definition = Definition {

@@ -29,7 +29,8 @@ impl Submission {
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let turn = Turn::brief(&request.owner, &request.id);
         let needs = plans.needs_of(turn, &request.workflow, &Default::default(), Some(&question)).await?;
-        let (params, paths) = (needs.params(&request.params)?, needs.paths);
+        let params = needs.params(&request.params)?;
+        let paths = needs.paths(&params)?;
         // A data root that nothing is read from need be none that workers may open.
         let own_roots = paths.iter().map(|input| input.root.as_deref()).collect::<Option<Vec<_>>>();
         let data = own_roots.and_then(|roots| roots.first().copied()).unwrap_or(&request.data);

@@ -25,7 +25,7 @@ use baton_sql::{InputFacts, InputPath, Workflow};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Captor, EDITION, KeptTypes, Plans, Summary, Tuning, demand,
+    Basis, Captor, EDITION, KeptTypes, Plans, Summary, Tuning, demand, derive,
     dry_run::{self, VettedPredicates},
     filters,
     pinning::{self, Pinning},
@@ -43,7 +43,8 @@ pub fn check(
     look_at: impl Fn(&InputSpec) -> Result<Snapshot, InputError>,
 ) -> Result<Arc<Graph>, Refusal> {
     let needs = dry_run::needs(workflow.into(), sent_models::names(models, None), None)?;
-    let (params, paths) = (needs.params(settings)?, needs.paths);
+    let params = needs.params(settings)?;
+    let paths = needs.paths(&params)?;
     let mut sent = sent_models::read(models, &paths)?;
     let surveys = paths.iter().map(|input| sent.remove(&input.name).unwrap_or_else(|| look_at(&input.spec))).collect();
     let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
@@ -334,16 +335,17 @@ impl Submission {
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let (host, turn) = (&plans.host, Turn::brief(&request.owner, &request.id));
         let needs = plans.needs(turn, &request.workflow, &sent_models::names(&request.models, basis.as_ref())).await?;
-        let mut settings = basis.as_ref().map(|basis| basis.settings(&needs.defaults)).unwrap_or_default();
-        settings.extend(request.params.clone());
-        let (params, mut paths) = (needs.params(&settings)?, needs.paths);
+        let params = derive::params(&needs, basis.as_ref().map(|basis| &basis.parent.definition), request)?;
+        let mut paths = needs.paths(&params)?;
+        // No run of a sweep may begin unless all can.
+        other_params.iter().try_for_each(|params| needs.paths(params).map(drop))?;
         let mut cleared = Cleared::by_names(captor.clearance(), &request.data, &paths)?;
         let root = DataRoot { inputs, name: &request.data, turn };
         let inherited = match &basis {
             Some(basis) => {
                 cleared.sources.add(basis.sources)?;
-                let Definition { workflow, sent_models, .. } = &basis.parent.definition;
-                let old = plans.needs(turn, workflow, sent_models).await?.paths;
+                let Definition { workflow, sent_models, params, .. } = &basis.parent.definition;
+                let old = plans.needs(turn, workflow, sent_models).await?.paths(params)?;
                 let inherited = basis.inherited(root, &old, &paths).await?;
                 basis.place_topics(&old, &mut paths);
                 inherited
@@ -361,8 +363,10 @@ impl Submission {
             pinning::survey(root, (&paths, &request.models), known, table_bytes, captor, &mut cleared).await?;
         // A fork is a new run, so what it reads anew gets the types that it has today.
         let parent = parent.filter(|_| basis.as_ref().is_some_and(|basis| basis.kept_types.is_none()));
-        let earlier =
-            Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| inherited[at].is_none())));
+        let has_moved =
+            |at: usize| parent.is_some_and(|parent| derive::moves(&needs.paths[at], &parent.params, &params));
+        let is_refreshed = |at: usize| inherited[at].is_none() && !has_moved(at);
+        let earlier = Vec::from_iter((0..paths.len()).map(|at| parent?.inputs.get(at).filter(|_| is_refreshed(at))));
         let pins =
             pins.into_iter().enumerate().map(|(at, pin)| Ok(pin?.following(earlier[at], &paths[at].spec))).collect();
         let (workflow, data, listed) = (request.workflow.clone(), request.data.clone(), paths.clone());

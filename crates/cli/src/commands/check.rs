@@ -46,7 +46,7 @@ pub fn check(args: Args, format: Format) -> Result<()> {
         "{} is valid: {}, {}, {length}",
         source.file,
         show::count(graph.inputs.len(), "input"),
-        show::count(graph.sinks.len(), "sink"),
+        show::count(graph.released_sinks().len(), "sink"),
     );
     format.answer(json!({ "file": source.file, "name": graph.name, "valid": true }), text);
     Ok(())

@@ -57,7 +57,7 @@ pub fn saved_of(saved: u64, limit: Option<u64>) -> String {
 
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
 pub fn delivery(delivery: &Delivery) -> String {
-    let Delivery { sink, connection, table, version, reason, rows_not_taken, values_adjusted } = delivery;
+    let Delivery { sink, connection, table, key: _, version, reason, rows_not_taken, values_adjusted } = delivery;
     let adjusted = values_adjusted.filter(|&values| values > 0).map(|values| count(values, "value"));
     let adjusted = adjusted
         .map(|values| format!(", with {values} adjusted, as PostgreSQL holds no nanoseconds and no U+0000"))

@@ -23,6 +23,17 @@ pub(super) fn quote(messages: &Column, names: &[String], values: &[Column]) -> R
     let selection = Selection::from_mask(&failed);
     let causes = conform(messages.take(&selection).to_arrow()?, &DataType::Utf8)?;
     let values = values.iter().map(|column| column.take(&selection).to_arrow()).collect::<Result<Vec<_>, _>>()?;
+    let quoted = with_rows(causes.as_string::<i32>().iter().flatten(), names, &values)?;
+    let quoted: ArrayRef = Arc::new(StringArray::from(quoted));
+    Ok(Attempt::clean(Column::from_arrow(&quoted)).spread(&failed).values)
+}
+
+/// Each of the `causes`, followed by the row of the `values` that has its position.
+pub fn with_rows<'a>(
+    causes: impl Iterator<Item = &'a str>,
+    names: &[String],
+    values: &[ArrayRef],
+) -> Result<Vec<String>, EvalError> {
     let texts = values.iter().map(|array| formatter(array, Style::Iso)).collect::<Result<Vec<_>, _>>()?;
     let with_row = |(row, cause): (usize, &str)| {
         let mut message = cause.to_owned();
@@ -39,7 +50,5 @@ pub(super) fn quote(messages: &Column, names: &[String], values: &[Column]) -> R
         }
         message
     };
-    let quoted = Vec::from_iter(causes.as_string::<i32>().iter().flatten().enumerate().map(with_row));
-    let quoted: ArrayRef = Arc::new(StringArray::from(quoted));
-    Ok(Attempt::clean(Column::from_arrow(&quoted)).spread(&failed).values)
+    Ok(causes.enumerate().map(with_row).collect())
 }

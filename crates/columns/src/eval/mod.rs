@@ -5,7 +5,7 @@ mod budget;
 mod context;
 mod dag;
 mod effort;
-mod failing_row;
+pub(crate) mod failing_row;
 mod frame;
 mod terms;
 

@@ -5,6 +5,7 @@ use std::{error::Error, time::Duration};
 use tokio::time::timeout;
 use tokio_postgres::error::{DbError, SqlState};
 
+use super::keys::ALIKE_KEYS;
 use crate::sink::{Result, RetryableFailure};
 
 /// For a statement that moves no rows.
@@ -18,6 +19,14 @@ impl From<tokio_postgres::Error> for RetryableFailure {
         match (error.as_db_error(), error.source()) {
             (Some(said), _) if *said.code() == SqlState::LOCK_NOT_AVAILABLE => Self::Locked,
             (Some(said), _) if said.code().code() == WOULD_HIDE => Self::Other(said.message().into()),
+            (Some(said), _) if said.where_().is_none() && *said.code() == SqlState::INVALID_COLUMN_REFERENCE => {
+                Self::Other(
+                    "the table has no unique index on exactly the columns of the sink's `key`; create one".into(),
+                )
+            }
+            (Some(said), _) if said.where_().is_none() && *said.code() == SqlState::CARDINALITY_VIOLATION => {
+                Self::Other(ALIKE_KEYS.into())
+            }
             // Its own words would name the user.
             (Some(said), _) if said.code().code().starts_with("28") => {
                 Self::Other("the database refuses the connection's credentials".into())

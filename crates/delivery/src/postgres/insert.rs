@@ -1,5 +1,5 @@
 //! Adds rows with `INSERT`, where `COPY` will not do: it refuses row-level security and an updatable view, skips rules,
-//! and counts the rows that a view's trigger drops.
+//! counts the rows that a view's trigger drops, and replaces no row.
 
 use std::error::Error;
 
@@ -21,7 +21,12 @@ pub async fn is_needed(session: &PostgresSession, table: &str) -> Result<bool> {
 }
 
 /// Adds the lines of a `COPY` to `target`, which is a table with `width` of its columns. Gives how many it took.
-pub async fn insert(session: &PostgresSession, target: &str, width: usize, lines: &[u8]) -> Result<u64> {
+pub async fn insert(
+    session: &PostgresSession,
+    (target, width): (&str, usize),
+    on_conflict: &str,
+    lines: &[u8],
+) -> Result<u64> {
     let lines = String::from_utf8_lossy(lines);
     let (mut lines, mut taken) = (lines.lines().peekable(), 0);
     while lines.peek().is_some() {
@@ -31,7 +36,8 @@ pub async fn insert(session: &PostgresSession, target: &str, width: usize, lines
             values.extend(line.split('\t').map(|field| Untyped(value_of(field))));
             bytes += line.len();
         }
-        let statement = format!("INSERT INTO {target} OVERRIDING SYSTEM VALUE VALUES ({})", rows.join("),("));
+        let statement =
+            format!("INSERT INTO {target} OVERRIDING SYSTEM VALUE VALUES ({}) {on_conflict}", rows.join("),("));
         let values = Vec::from_iter(values.iter().map(|value| (value as &(dyn ToSql + Sync), Type::UNKNOWN)));
         taken += session.patiently(session.client.execute_typed(&statement, &values)).await?;
     }

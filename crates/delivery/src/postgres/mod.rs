@@ -8,6 +8,7 @@ mod errors;
 mod exactness;
 mod hosts;
 mod insert;
+mod keys;
 mod logins;
 mod moment;
 mod patience;

@@ -1,4 +1,4 @@
-//! Every statement that a sink writer sends.
+//! The statements that a sink writer sends.
 //!
 //! Behind a pooler such as PgBouncer, each transaction may reach another session of the server. So nothing outlives one:
 //! settings are `LOCAL`, and statements have no name (the driver's `_typed` calls), but for a `COPY`, which is inside one.
@@ -23,6 +23,7 @@ use super::{
     errors::{WOULD_HIDE, promptly},
     exactness::doubts,
     insert::{self, insert},
+    keys,
     patience::{Activity, while_moving},
     receipts::{self, RECEIPT},
     types::column_type,
@@ -183,12 +184,13 @@ impl Session for PostgresSession {
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
     async fn prepare(&self, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
         let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, ";
-        let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned(), "uid, connection")];
+        let mut tables = vec![(PROGRESS_TABLE.to_owned(), progress.to_owned(), "uid, connection".to_owned())];
         for (sink, schema) in sinks {
             let typed = |field: &FieldRef| format!("{} {}, ", quote(field.name()), column_type(field.data_type()));
             let own: String = schema.fields().iter().map(typed).collect();
             let added = "_run text NOT NULL, _uid text, _version bigint, _row bigint";
-            tables.push((table_name(sink), format!("{added}, {own}"), "_uid, _version, _row"));
+            let key = if sink.key.is_empty() { "_uid, _version, _row".into() } else { keys::columns(sink) };
+            tables.push((table_name(sink), format!("{added}, {own}"), key));
         }
         let mut script = format!("{LOCK_TIMEOUT};");
         for (table, columns, key) in tables {
@@ -211,24 +213,32 @@ impl Session for PostgresSession {
         promptly(self.client.batch_execute(&begin)).await?;
         let mine = format!("uid = '{}' AND connection = '{}'", run.uid, run.connection);
         let update = format!("UPDATE {PROGRESS_TABLE} SET version = {to} WHERE {mine} AND version = {from}");
-        Ok(promptly(self.client.execute_typed(&update, &[])).await? == 1)
+        if promptly(self.client.execute_typed(&update, &[])).await? != 1 {
+            return Ok(false);
+        }
+        keys::take_turn(self, run).await.map(|()| true)
     }
 
     async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<u64> {
         let mut digest = 0;
         let (target, width, mut known_doubts) =
             (target(table, schema), ADDED_COLUMNS.len() + schema.fields().len(), None);
-        let needs_insert = insert::is_needed(self, &table_name(table)).await?;
+        let has_key = !table.key.is_empty();
+        let on_conflict = if has_key { keys::on_conflict(self, run, table, schema).await? } else { String::new() };
+        let needs_insert = has_key || insert::is_needed(self, &table_name(table)).await?;
         while let Some((exact, rest)) = rows.next().await? {
             let piece = Bytes::from(without_nul(&exact).into_owned());
             (rows, digest) = (rest, digest ^ receipts::digest(&piece));
-            let taken = if needs_insert {
-                insert(self, &target, width, &piece).await?
+            let mut taken = if needs_insert {
+                insert(self, (&target, width), &on_conflict, &piece).await?
             } else {
                 self.copy(&target, &piece).await?
             };
-            // A trigger has dropped the others, or put them elsewhere. That cannot be told apart, and may be meant.
             let sent = piece.iter().filter(|&&byte| byte == b'\n').count() as u64;
+            if has_key && taken < sent {
+                taken += keys::take_outdated(self).await?;
+            }
+            // A trigger has dropped the others, or put them elsewhere. That cannot be told apart, and may be meant.
             if taken < sent {
                 self.count(run, &table.table, sent - taken).await?;
             }
@@ -311,13 +321,14 @@ fn session_name(run: &Run) -> String {
 /// The table, with the columns that it is sent.
 fn target(sink: &Delivery, schema: &Schema) -> String {
     let columns: String = schema.fields().iter().map(|field| format!(", {}", quote(field.name()))).collect();
-    format!("{} (_run, _uid, _version, _row{columns})", table_name(sink))
+    let alias = if sink.key.is_empty() { "" } else { " AS present" };
+    format!("{}{alias} (_run, _uid, _version, _row{columns})", table_name(sink))
 }
 
-fn table_name(sink: &Delivery) -> String {
+pub(super) fn table_name(sink: &Delivery) -> String {
     sink.table.split('.').map(quote).collect::<Vec<_>>().join(".")
 }
 
-fn quote(name: &str) -> String {
+pub(super) fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -134,7 +134,7 @@ impl Worker {
         let child = conceive(request.clone(), &fork.refresh, KeptTypes::None).await?;
         // A column that `*` only passes on may go, which shows in the output. A new model may do without one.
         let (old, new) = (&*parent.submission, &child.checked.0);
-        let has_new_model = graph.inputs.iter().any(|it| it.spec.is_model && fork.refresh.contains(&it.name));
+        let has_new_model = graph.inputs.iter().any(|it| it.spec.is_model && child.descent.refresh.contains(&it.name));
         if (&old.definition.workflow, &old.columns) == (&new.definition.workflow, &new.columns) && !has_new_model {
             check_queries(&graph, &child.graph)?;
         }

@@ -86,9 +86,12 @@ impl Worker {
         &self,
         parent: &LoadedRun,
         request: Submit,
-        descent: Descent,
+        mut descent: Descent,
     ) -> Result<Offspring, Refusal> {
         let (coordinator, record) = (&self.parts.coordinator, &parent.record);
+        request.validate()?;
+        let moved = self.parts.plans.moved_inputs(&parent.submission.definition, &request);
+        descent.refresh.extend(self.while_it_fits(moved).await??);
         // The parent need not have been stored yet.
         let then = match record.refreshes.is_some() && descent.base > 0 {
             true => coordinator.submission_at(record, descent.base).await?,

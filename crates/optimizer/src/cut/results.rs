@@ -46,7 +46,7 @@ impl Cutter<'_> {
                 _ => Placement::Scattered,
             };
             let table = self.draft.add_table(Role::Sink(index), Scope::EachVersion, placement, sink.schema.clone());
-            self.draft.deliver(&flow, &Move::Stay, table, &owner("sink", &sink.name, false));
+            self.draft.deliver(&flow, &Move::Stay, table, &owner(sink.noun(), &sink.name, false));
         }
         if let Some(until) = graph.until {
             let table = self.draft.add_table(

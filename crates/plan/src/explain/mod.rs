@@ -159,7 +159,7 @@ impl Plan {
             Role::SavedCarried(table) => format!("the restored `{}`", carried(table)),
             Role::Delete(table) => format!("the keys to delete from `{}`", carried(table)),
             Role::Update(table) => format!("the update of `{}`", carried(table)),
-            Role::Sink(sink) => format!("the sink `{}`", self.graph.sinks[sink].name),
+            Role::Sink(sink) => format!("the {} `{}`", self.graph.sinks[sink].noun(), self.graph.sinks[sink].name),
         }
     }
 }

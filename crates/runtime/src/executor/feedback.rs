@@ -144,7 +144,9 @@ async fn collect_output(
         state.iter().try_fold(Digest::default(), |digest, table| Ok::<_, Fault>(digest.then(ipc::digest_rows(table)?)))
     };
     let sinks = try_join_all(sinks.into_iter().map(|(sort, rows)| sort.lead(rows)).collect::<Vec<_>>());
-    let (digest, sinks) = try_join(executor.compute_unless_quick(version, state_bytes, digest_state), sinks).await?;
+    let (digest, mut sinks) =
+        try_join(executor.compute_unless_quick(version, state_bytes, digest_state), sinks).await?;
+    sinks.truncate(executor.plan.graph.released_sinks().len());
     let digest = sinks.iter().fold(digest, |digest, sorted| digest.then(Digest(sorted.hash_sum)));
     let sinks = sinks.into_iter().map(|sorted| sorted.batches).collect();
     let batches = loop_end.take_input_digest(version);

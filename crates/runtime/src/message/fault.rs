@@ -91,6 +91,11 @@ impl Fault {
         Self::garbled("the coordinator counts on prepared rows that this worker never had")
     }
 
+    /// A check has a row. Only the `message` quotes it.
+    pub(crate) fn of_check(summary: &str, message: &str) -> Self {
+        Self::Invalid(RunError(Failure::new(summary, message)))
+    }
+
     /// A text in this column of the sink has a character that its database cannot hold.
     pub(crate) fn of_nul(sink: &str, column: &str) -> Self {
         let cause = format!(

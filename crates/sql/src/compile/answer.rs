@@ -43,7 +43,7 @@ impl Compiler<'_> {
         let from = Emitter::new(&mut self.nodes, QUESTION, false).project(&rel, &values, schema.clone());
         let answer =
             Some(Answer { columns, directions: order.iter().map(|it| (it.descending, it.nulls_first)).collect() });
-        Some(Sink { name: "answer".into(), schema, from, order_by, refuses_nul: false, answer })
+        Some(Sink { name: "answer".into(), schema, from, order_by, refuses_nul: false, check: None, answer })
     }
 }
 

@@ -26,6 +26,7 @@ impl Compiler<'_> {
         let carried: Vec<_> = of(|kind| kind == Kind::Carried).map(|at| self.carried_part(at)).collect();
         let mut sinks: Vec<_> = sections.sinks.iter().map(|sink| self.sink(sink)).collect();
         sinks.extend(sections.question.as_ref().map(|sql| self.answer(sql)));
+        sinks.extend(self.checks(&sinks));
         let until = match &sections.until {
             Some(sql) => Some(self.until(sql)?),
             None => None,
@@ -153,6 +154,7 @@ impl Compiler<'_> {
             order_by,
             refuses_nul: sink.destination.is_some(),
             answer: None,
+            check: None,
         })
     }
 }

@@ -5,6 +5,7 @@
 mod access;
 mod answer;
 mod assemble;
+mod checks;
 mod column_names;
 mod slashes;
 mod start_params;

@@ -9,8 +9,10 @@ impl Compiler<'_> {
     pub(super) fn start_params(&self) -> BTreeMap<String, Vec<String>> {
         let names = || self.sections.tables.iter().map(|table| &*table.name.value);
         let feedback = names().flat_map(|name| [Role::Next, Role::Update, Role::Delete].map(|role| role.origin(name)));
-        let sinks = self.sections.sinks.iter().map(|sink| Role::Step.origin(&sink.from.value));
-        let in_loop = self.params_read_by(feedback.chain(sinks).chain([Role::Until.origin("")]).collect());
+        let results = self.sections.sinks.iter().map(|sink| &sink.from).chain(&self.sections.checks);
+        let sinks = results.map(|step| Role::Step.origin(&step.value));
+        let mut in_loop = self.params_read_by(feedback.chain(sinks).chain([Role::Until.origin("")]).collect());
+        in_loop.extend(self.sections.params_in_paths.iter().map(String::as_str));
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for name in names() {
             for param in self.params_read_by(vec![Role::Start.origin(name)]).difference(&in_loop) {

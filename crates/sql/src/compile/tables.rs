@@ -27,13 +27,19 @@ pub fn schema<'a>(columns: impl IntoIterator<Item = (&'a String, DataType)>) -> 
     Arc::new(Schema::new(fields))
 }
 
-/// Checks the columns of a table that is written to files.
-pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
+/// Whether files can hold these columns' values.
+pub fn check_types(schema: &Schema) -> Result<(), SqlError> {
     for field in schema.fields() {
         baton_types::in_file(field.data_type()).map_err(|unsupported| {
             SqlError::new(format!("its column `{}` has {unsupported}", field.name()), "cast it to a number or to text")
         })?;
     }
+    Ok(())
+}
+
+/// Checks the columns of a table that is written to files.
+pub fn check_output(names: &[String], schema: &Schema) -> Result<(), SqlError> {
+    check_types(schema)?;
     if names.iter().any(|name| name == "_version") {
         let hint = "the output adds a column of that name; rename this one with AS";
         return Err(SqlError::new("it has a column `_version`", hint).near("_version"));

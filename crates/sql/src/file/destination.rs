@@ -2,8 +2,8 @@
 
 use arrow::datatypes::Schema;
 use baton_protocol::{
-    bounds::MAX_DESTINATIONS,
-    delivery::{ADDED_COLUMNS, PROGRESS_TABLE, is_valid_connection},
+    bounds::{MAX_DESTINATIONS, MAX_KEY_BYTES},
+    delivery::{ADDED_COLUMNS, PROGRESS_TABLE, has_room_for_key, is_valid_connection},
     view::Diagnostic,
 };
 
@@ -13,6 +13,8 @@ use super::Text;
 const MAX_NAME_BYTES: usize = 63;
 /// PostgreSQL's limit, less the columns that Baton adds.
 const MAX_COLUMNS: usize = 1600 - ADDED_COLUMNS.len();
+/// As many as an index may have.
+const MAX_KEY_COLUMNS: usize = 32;
 /// Every table has these already.
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"];
 
@@ -20,12 +22,13 @@ const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "
 pub struct DestinationSection {
     pub connection: Text,
     pub table: Text,
+    pub key: Vec<Text>,
 }
 
 impl DestinationSection {
     /// What is wrong with the names, given the destinations of the sinks before.
     pub fn diagnostics<'a>(&self, mut earlier: impl Iterator<Item = &'a Self> + Clone) -> Vec<Diagnostic> {
-        let Self { connection, table } = self;
+        let Self { connection, table, key } = self;
         let mut diagnostics = vec![];
         // The value is not repeated: it may be a URL with a password.
         if !is_valid_connection(&connection.value) {
@@ -46,6 +49,11 @@ impl DestinationSection {
             let cause =
                 format!("a sink cannot go to `{}`: names that begin with `pg_` are PostgreSQL's own", table.value);
             diagnostics.push(table.diagnostic(cause, "write `schema.table`, with an ordinary schema"));
+        }
+        if key.len() > MAX_KEY_COLUMNS || !has_room_for_key(&Vec::from_iter(key.iter().map(|column| &*column.value))) {
+            let hint =
+                format!("name at most {MAX_KEY_COLUMNS} columns, whose list takes {MAX_KEY_BYTES} bytes in JSON");
+            diagnostics.push(key[0].diagnostic("this `key` is too long", hint));
         }
         if earlier.clone().count() >= MAX_DESTINATIONS {
             let cause = format!("more than {MAX_DESTINATIONS} sinks go to a database");

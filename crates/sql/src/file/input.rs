@@ -106,6 +106,7 @@ impl Sections {
     }
 
     pub(super) fn define_input(&mut self, name: &Text, spec: InputSpec, source: Option<Text>) {
+        source.iter().filter(|_| spec.service.is_none()).for_each(|path| self.read_params_in(path));
         let is_stream = spec.path.contains("{iteration}") || spec.topic().is_some();
         let kind = match spec.is_model {
             true => Kind::Model,

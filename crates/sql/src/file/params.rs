@@ -1,4 +1,4 @@
-//! An entry of `params`.
+//! An entry of `params`, and the names of those in a path.
 
 use baton_protocol::params::Param;
 
@@ -6,9 +6,31 @@ use super::{
     Sections, Text,
     yaml::{Shape, Yaml},
 };
-use crate::params::{MAX_TEXT_BYTES, unquoted};
+use crate::{
+    params::{MAX_TEXT_BYTES, unquoted},
+    paths,
+    sql_error::suggest,
+};
 
 impl Sections {
+    /// Notes each `${name}`, which must be a parameter's.
+    pub(super) fn read_params_in(&mut self, path: &Text) {
+        for name in paths::names(&path.value) {
+            let hint = match name {
+                Some(name) if self.params.contains_key(name) => {
+                    self.params_in_paths.push(name.into());
+                    continue;
+                }
+                None => return self.diagnostics.push(path.diagnostic("a `${` has no `}`", "write `${name}`")),
+                Some("iteration") => "for a stream, write `{iteration}`, without the `$`".into(),
+                Some(_) if self.params.is_empty() => "give it a default under `params`".into(),
+                Some(name) => suggest(name, "parameters", self.params.keys().map(String::as_str)),
+            };
+            let cause = format!("the workflow has no parameter `{}`", name.unwrap_or_default());
+            return self.diagnostics.push(path.diagnostic(cause, hint));
+        }
+    }
+
     pub(super) fn read_param(&mut self, name: &Text, Yaml { text, shape, .. }: &Yaml) {
         if matches!(&*name.value, "iteration" | "last") {
             let cause = format!("`{0}` is reserved: `${0}` belongs to the loop", name.value);

@@ -10,6 +10,7 @@ impl Sections {
     pub fn ask(&mut self, queries: &[String]) {
         self.sinks.clear();
         self.unlisted_models.clear();
+        self.checks.clear();
         if !queries.is_empty() {
             self.tables.iter_mut().for_each(|table| (table.feedback, table.delete) = (None, None));
         }

@@ -104,6 +104,7 @@ impl Sections {
         }
         self.iterations = self.iterations.min(if reads_last { 2 } else { 1 });
         (self.in_flight, self.until, self.retained_versions, self.sinks) = (1, None, None, Vec::new());
+        self.checks.clear();
     }
 }
 

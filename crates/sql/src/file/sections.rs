@@ -32,6 +32,8 @@ pub struct Sections {
     pub name: String,
     /// With their defaults, until a run's values take their place.
     pub params: Params,
+    /// Those that some path names.
+    pub params_in_paths: Vec<String>,
     /// Each with the place of its expression.
     pub functions: Vec<(FunctionText, Text)>,
     pub(super) inclusions: Vec<Inclusion>,
@@ -53,6 +55,8 @@ pub struct Sections {
     pub sinks: Vec<SinkSection>,
     /// The query whose rows take the place of the sinks.
     pub question: Option<Text>,
+    /// The names of the steps that must give no row.
+    pub checks: Vec<Text>,
     pub diagnostics: Vec<Diagnostic>,
 }
 
@@ -124,9 +128,21 @@ impl Sections {
             return Err(root.text.diagnostic("this is not a workflow", "start from one of the workflows in examples/"));
         }
         let mut sections = Self { name: "workflow".into(), ..Self::default() };
-        let keys =
-            ["name", "params", "functions", "inputs", "models", "loop", "retain", "state", "carry", "steps", "sinks"];
-        let [name, params, functions, inputs, models, settings, retain, state, carry, steps, sinks] =
+        let keys = [
+            "name",
+            "params",
+            "functions",
+            "inputs",
+            "models",
+            "loop",
+            "retain",
+            "state",
+            "carry",
+            "steps",
+            "sinks",
+            "checks",
+        ];
+        let [name, params, functions, inputs, models, settings, retain, state, carry, steps, sinks, checks] =
             sections.fields(Some(&root), "a workflow", keys);
         if let Some(name) = name.and_then(|name| sections.scalar(name, "the workflow's name")) {
             sections.name = Name::from(&*name.value).to_string();
@@ -139,9 +155,10 @@ impl Sections {
         sections.read_models(models, sent_models);
         sections.each(state, "`state`", Self::read_state);
         sections.each(carry, "`carry`", Self::read_carried);
-        sections.each(steps, "`steps`", |sections, name, query| {
-            let source = sections.query(query);
-            sections.define(Definition::new(name, Kind::Step, source));
+        sections.each(steps, "`steps`", Self::read_step);
+        sections.each(checks, "`checks`", |sections, name, query| {
+            sections.read_step(name, query);
+            sections.checks.push(name.clone());
         });
         sections.each(sinks, "`sinks`", Self::read_sink);
         Ok(sections)
@@ -198,6 +215,11 @@ impl Sections {
         self.define(Definition { feedback, delete, key, ..Definition::new(name, Kind::Carried, source) });
     }
 
+    fn read_step(&mut self, name: &Text, query: &Yaml) {
+        let source = self.query(query);
+        self.define(Definition::new(name, Kind::Step, source));
+    }
+
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {
         let [from, order_by, postgres] = self.fields(Some(sink), "a sink", ["from", "order_by", "postgres"]);
         let destination = postgres.and_then(|postgres| self.read_destination(name, postgres));
@@ -208,11 +230,15 @@ impl Sections {
     }
 
     fn read_destination(&mut self, sink: &Text, postgres: &Yaml) -> Option<DestinationSection> {
-        let [connection, table] = self.fields(Some(postgres), "`postgres`", ["connection", "table"]);
+        let [connection, table, key] = self.fields(Some(postgres), "`postgres`", ["connection", "table", "key"]);
         let owner = Text { value: "postgres".into(), ..postgres.text.clone() };
         let connection = self.required(&owner, "connection", connection).and_then(|it| self.scalar(it, "a name"))?;
         let table = table.map_or(Some(sink.clone()), |table| self.scalar(table, "a table's name"))?;
-        let destination = DestinationSection { connection, table };
+        if let Some(key) = key.filter(|key| matches!(&key.shape, Shape::List(columns) if columns.is_empty())) {
+            self.diagnostics.push(key.text.diagnostic("`key` has no column", "name some, or remove it to append rows"));
+        }
+        let key = key.map(|key| self.column_names(key)).unwrap_or_default();
+        let destination = DestinationSection { connection, table, key };
         let diagnostics = destination.diagnostics(self.sinks.iter().filter_map(|sink| sink.destination.as_ref()));
         let is_sound = diagnostics.is_empty();
         self.diagnostics.extend(diagnostics);

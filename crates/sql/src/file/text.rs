@@ -23,6 +23,11 @@ impl Text {
         Self { value: value.into(), line: 1, column: 1, written: value.into() }
     }
 
+    /// A text that no one has written, at this one's place.
+    pub fn replaced_by(&self, value: &str) -> Self {
+        Self { value: value.into(), written: value.into(), ..*self }
+    }
+
     pub fn diagnostic(&self, cause: impl Into<String>, hint: impl Into<String>) -> Diagnostic {
         Diagnostic { line: self.line, column: self.column, cause: cause.into(), hint: hint.into(), mend: None }
     }

@@ -60,6 +60,7 @@ pub(super) enum Progress {
 /// What a workflow must be given before it can be compiled.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Needs {
+    /// As they are written. See [`Self::paths`].
     pub paths: Vec<InputPath>,
     pub defaults: Params,
 }
@@ -68,6 +69,13 @@ impl Needs {
     /// All the parameters of a run with these settings.
     pub fn params(&self, settings: &Params) -> Result<Params, Refusal> {
         baton_sql::with_settings(&self.defaults, settings).map_err(Refusal::Invalid)
+    }
+
+    /// The inputs of a run with these parameters.
+    pub fn paths(&self, params: &Params) -> Result<Vec<InputPath>, Refusal> {
+        let mut paths = self.paths.clone();
+        paths.iter_mut().try_for_each(|input| input.fill(params)).map_err(Refusal::Invalid)?;
+        Ok(paths)
     }
 }
 
@@ -292,7 +300,7 @@ impl Summary {
             work: demand::work(graph),
             columns: EmptyTables {
                 state: graph.state.iter().map(|table| empty(&table.name, &table.schema)).collect(),
-                sinks: graph.sinks.iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
+                sinks: graph.released_sinks().iter().map(|sink| empty(&sink.name, &sink.schema)).collect(),
             },
             tables: outline::tables(workflow, graph),
             destinations: workflow.destinations(),

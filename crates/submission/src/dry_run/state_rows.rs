@@ -61,6 +61,7 @@ impl StateRows {
             order_by: Vec::new(),
             refuses_nul: false,
             answer: None,
+            check: None,
         };
         let rows = SinkOrder::new(&by_all_columns, Kernels::configured())
             .sort(&Batch::from_arrow(&of_one_version(given, schema)?))?;

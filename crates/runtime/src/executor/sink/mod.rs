@@ -13,6 +13,7 @@
 //! This is not an edge of the plan, because an edge has markers on all of its channels in every version, however small.
 
 mod answer;
+mod check;
 mod lead;
 mod nul;
 mod offer;

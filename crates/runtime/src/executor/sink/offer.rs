@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_columns::{Batch, Selection, hash_int};
 
-use super::{Buffers, ROW_BYTES, Sort, least_bytes, size_of_rows};
+use super::{Buffers, ROW_BYTES, Sort, check::refuse_rows, least_bytes, size_of_rows};
 use crate::{
     executor::{Executor, allowance::Claim, topology::check_savable},
     message::{Fault, Offer, Offers, SinkStep},
@@ -39,6 +39,11 @@ impl Sort {
     /// Takes one row at random from each stretch of equal length. That is at least as good as independent draws, and
     /// much better if the rows are in some order already.
     pub(super) fn sample(&self, buffers: &Buffers, bytes: u64) -> Result<Offer, Fault> {
+        let sink = &self.executor.plan.graph.sinks[self.sink];
+        // A check need not have many rows sorted, for which there may be no room.
+        if let Some(rows) = buffers.iter().find(|rows| sink.check.is_some() && rows.rows > 0) {
+            refuse_rows(sink, &rows.load()?)?;
+        }
         self.executor.check_table(bytes / REPETITION_FACTOR)?;
         let rows = buffers.iter().map(|buffer| buffer.rows as u64).sum();
         let count = self.sinks().sizes.sampled_rows(rows, bytes);

@@ -12,6 +12,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::{
     Arrived, Buffers, Sort,
+    check::refuse_rows,
     nul::refuse_nul,
     offer::{claim_and_concat, repeated_bytes},
     size_of_rows,
@@ -98,6 +99,7 @@ impl Sort {
         let (mut claim, unsorted) = claim_and_concat(executor, buffers)?;
         let sorted = self.order().sort(&unsorted)?;
         drop(unsorted);
+        refuse_rows(&executor.plan.graph.sinks[self.sink], &sorted)?;
         executor.executors.sorted_sink_rows.fetch_add(sorted.rows() as u64, Relaxed);
         executor.meter.add_sorted_rows(sorted.rows());
         if self.answer().is_some() {

@@ -1,0 +1,79 @@
+//! Tables with a `key`: a row replaces the one that has its key, unless that is from a run that was submitted later.
+//!
+//! A row names its run in `_uid`, and the progress table says when that was submitted. That has a row of its own there, with the
+//! time as a negative `version`, which is committed with the run's first rows. A row of any other origin counts as older.
+//!
+//! Runs take turns at a table. So each knows of all the later ones whose rows it can meet, and no two deadlock.
+
+use arrow::datatypes::Schema;
+use baton_protocol::delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE};
+
+use super::{
+    errors::promptly,
+    session::{PostgresSession, quote, table_name},
+};
+use crate::sink::{Result, RetryableFailure, Run};
+
+pub const ALIKE_KEYS: &str =
+    "two keys of one version are equal in the table, by its types, its collation or its rounding";
+
+/// What comes before the run's uid in the row with its time.
+const SUBMITTED: &str = "submitted ";
+/// Settings of the transaction, in which a statement counts the rows that it leaves alone. `RETURNING` has none of those.
+const OUTDATED: &str = "baton.outdated";
+const ALIKE: &str = "baton.alike";
+
+/// Waits for the run's turn at its tables, which lasts to the end of the transaction.
+pub async fn take_turn(session: &PostgresSession, run: &Run) -> Result<()> {
+    let tables = Vec::from_iter(run.keyed_sinks().map(|sink| format!("to_regclass('{}')::oid", table_name(sink))));
+    if tables.is_empty() {
+        return Ok(());
+    }
+    let (Run { uid, connection, submitted_at_ms, .. }, tables) = (run, tables.join(", "));
+    let script = format!(
+        "SELECT pg_advisory_xact_lock(hashtext('baton'), it::int) FROM (SELECT unnest(ARRAY[{tables}]) AS it ORDER BY 1) sorted; \
+         INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
+         VALUES ('{SUBMITTED}{uid}', '{connection}', '', -{submitted_at_ms}) ON CONFLICT (uid, connection) DO NOTHING; \
+         SET LOCAL {OUTDATED} = 0; SET LOCAL {ALIKE} = 0"
+    );
+    promptly(session.client.batch_execute(&script)).await
+}
+
+/// What follows an `INSERT` into the sink's table, which is called `present` there. It is for a run that has its turn.
+pub async fn on_conflict(session: &PostgresSession, run: &Run, sink: &Delivery, schema: &Schema) -> Result<String> {
+    let Run { uid, submitted_at_ms, .. } = run;
+    let later = format!(
+        "SELECT quote_literal(substr(uid, length('{SUBMITTED}') + 1)) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%' \
+         AND (version, uid::text COLLATE \"C\") < (-{submitted_at_ms}, '{SUBMITTED}{uid}')"
+    );
+    let later = promptly(session.client.query_typed(&later, &[])).await?;
+    let later =
+        later.iter().map(|row| row.try_get(0)).chain([Ok("NULL")]).collect::<Result<Vec<&str>, _>>()?.join(", ");
+    let own = schema.fields().iter().map(|field| field.name()).filter(|name| !sink.key.contains(name));
+    let replaced = ADDED_COLUMNS.into_iter().chain(own.map(String::as_str)).map(quote);
+    let replaced = Vec::from_iter(replaced.map(|column| format!("{column} = excluded.{column}"))).join(", ");
+    let [outdated, alike] = [OUTDATED, ALIKE]
+        .map(|it| format!("set_config('{it}', (current_setting('{it}')::bigint + 1)::text, true) IS NULL"));
+    Ok(format!(
+        "ON CONFLICT ({}) DO UPDATE SET {replaced} WHERE CASE WHEN present._uid IN ({later}) THEN {outdated} \
+         WHEN (present._uid, present._version) = (excluded._uid, excluded._version) AND present._row <> excluded._row THEN {alike} \
+         ELSE true END",
+        columns(sink)
+    ))
+}
+
+/// How many rows have given way to those of later runs, since the last call.
+pub async fn take_outdated(session: &PostgresSession) -> Result<u64> {
+    let counts = format!("SELECT current_setting('{OUTDATED}')::bigint, current_setting('{ALIKE}')::bigint");
+    let counts = promptly(session.client.query_typed_one(&counts, &[])).await?;
+    if counts.try_get::<_, i64>(1)? > 0 {
+        return Err(RetryableFailure::Other(ALIKE_KEYS.into()));
+    }
+    promptly(session.client.batch_execute(&format!("SET LOCAL {OUTDATED} = 0"))).await?;
+    Ok(counts.try_get::<_, i64>(0)?.unsigned_abs())
+}
+
+/// The key, as a list in SQL.
+pub fn columns(sink: &Delivery) -> String {
+    Vec::from_iter(sink.key.iter().map(|name| quote(name))).join(", ")
+}

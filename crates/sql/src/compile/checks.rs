@@ -1,0 +1,55 @@
+//! The tables that must stay empty: a workflow's `checks`, and for each sink with a `key`, the keys that are NULL or repeated.
+
+use baton_plan::{Check, NodeId, Sink};
+
+use super::{Compiler, Lowered, Role, tables};
+use crate::{
+    algebra::Emitter,
+    file::{SinkSection, Text},
+};
+
+impl Compiler<'_> {
+    /// `sinks` are the file's, as they have been compiled. A `None` stands for an error.
+    pub(super) fn checks(&mut self, sinks: &[Option<Sink>]) -> Vec<Option<Sink>> {
+        let sections = self.sections;
+        let mut checks = Vec::from_iter(sections.checks.iter().map(|name| self.written_check(name)));
+        for (section, sink) in sections.sinks.iter().zip(sinks) {
+            if let (Some(to), Some(sink)) = (section.destination.as_ref().filter(|to| !to.key.is_empty()), sink) {
+                checks.push(self.key_check(section, sink, &to.key));
+            }
+        }
+        checks
+    }
+
+    fn written_check(&mut self, name: &Text) -> Option<Sink> {
+        let node = self.table(self.positions[&*name.value])?.node;
+        let fits = tables::check_types(&self.nodes[node].schema);
+        fits.map_err(|sql_error| self.report(name, &format!("check `{}`", name.value), [sql_error])).ok()?;
+        Some(self.as_check(name, node, Check::Written))
+    }
+
+    fn key_check(&mut self, section: &SinkSection, sink: &Sink, key: &[Text]) -> Option<Sink> {
+        let positions = tables::positions(key, &section.from.value, &sink.schema, &mut self.diagnostics);
+        let schema = sink.schema.project(&positions).ok().filter(|_| positions.len() == key.len())?;
+        if let Some((column, _)) = key.iter().zip(schema.fields()).find(|(_, field)| field.data_type().is_nested()) {
+            let cause = format!("`{}` is a list, a struct or a map, which cannot be in a `key`", column.value);
+            self.diagnostics.push(column.diagnostic(cause, "select its parts as columns, and name those"));
+            return None;
+        }
+        let quote = |name: &Text| format!("\"{}\"", name.value.replace('"', "\"\""));
+        let (names, from) = (Vec::from_iter(key.iter().map(quote)), quote(&section.from));
+        let (list, nulls) = (names.join(", "), names.join(" IS NULL OR "));
+        let sql = format!("SELECT {list} FROM {from} GROUP BY {list} HAVING count(*) > 1 OR {nulls} IS NULL");
+        let sql = key[0].replaced_by(&sql);
+        let origin = format!("sink `{}`", sink.name);
+        let query = self.parse(&sql, &origin)?;
+        let Lowered { rel, values, .. } = self.lower(query, Role::Step, &sql, &origin)?;
+        let node = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.into());
+        Some(self.as_check(&section.name, node, Check::Key))
+    }
+
+    fn as_check(&self, name: &Text, from: NodeId, check: Check) -> Sink {
+        let (name, schema) = (name.value.to_string(), self.nodes[from].schema.clone());
+        Sink { name, schema, from, order_by: Vec::new(), refuses_nul: false, answer: None, check: Some(check) }
+    }
+}

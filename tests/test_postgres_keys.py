@@ -1,0 +1,169 @@
+"""Sinks with a `key`: a row replaces the one that has it, and the run that was submitted later wins."""
+
+import os
+import re
+import signal
+from functools import partial
+
+import pytest
+
+from harness import ROOT, Cluster, baton, wait_for
+from harness.postgres import Postgres
+from harness.small_runs import SmallRuns
+from test_postgres import delivery, sink_writer, wait_for_reason
+from test_postgres_setups import ADDED, trigger
+
+WAIT_AT_GATE = "WHILE EXISTS (SELECT FROM gate) LOOP PERFORM pg_sleep(0.02); END LOOP;"
+
+
+def keyed(query, table="queue", key=("id",), iterations=1, **more):
+    sink = {"from": "rows", "postgres": {"connection": "claims", "table": table, "key": key}}
+    return {"loop": {"iterations": iterations}, "steps": {"rows": query}, "sinks": {"out": sink}} | more
+
+
+@pytest.fixture
+def database():
+    with Postgres() as database:
+        yield database
+
+
+@pytest.fixture
+def runs(database, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=database.url) as cluster:
+        yield SmallRuns(cluster, tmp_path)
+
+
+def deliver(runs, workflow):
+    done = runs.cluster.wait_for_delivery(runs.finish(workflow))
+    assert (done["reason"], done["rows_not_taken"]) == (None, 0), done
+
+
+def test_a_row_replaces_the_sinks_columns_and_leaves_the_others(runs, database):
+    deliver(runs, keyed("SELECT value AS id, 10 * $iteration AS score FROM range(3)", iterations=2))
+    database.query("ALTER TABLE queue ADD verdict text DEFAULT 'open'; UPDATE queue SET verdict = 'fraud' WHERE id = 1")
+    deliver(runs, keyed("SELECT value AS id, nullif(value, 2) AS score FROM range(1, 4)"))
+    assert database.query("SELECT id, score, verdict, _version FROM queue ORDER BY id") == [
+        (0, 20, "open", 2),
+        (1, 1, "fraud", 1),
+        (2, None, "open", 1),
+        (3, 3, "open", 1),
+    ]
+    odd = """SELECT DATE '2024-01-01' AS "The ""day", 'a\tb' AS present, 0.5::DOUBLE AS "1" """
+    for _ in range(2):
+        deliver(runs, keyed(odd, "odd", ['The "day', "present", "1"]))
+    assert database.query("SELECT present FROM odd") == [("a\tb",)]
+
+
+def test_the_manuals_workflow_on_good_and_bad_nights(runs, database, tmp_path):
+    text = re.search(r"## Every night\s+```yaml\n(.*?)```", (ROOT / "docs/workflows.md").read_text(), re.DOTALL)[1]
+
+    def night(day, claims=None):
+        if claims:
+            runs.put(f"claims/dt=2026-01-0{day}/a.parquet", {"claim_id": claims, "amount": [20000 + day] * len(claims)})
+        options = "--set", f"day=2026-01-0{day}", "--id", f"nightly-{day}", "--out", tmp_path / str(day)
+        code = runs.cluster.command("run", runs.file(text), "--data", runs.data, *options, check=False).returncode
+        return code, database.query("SELECT claim_id, amount - 20000 FROM queue ORDER BY 1")
+
+    assert night(1, [1, 2]) == (0, [(1, 1), (2, 1)])
+    queue = [(1, 1), (2, 2), (3, 2)]
+    assert night(2, [2, 3]) == night(1) == (0, queue)
+    assert night(3, range(5001)) == night(3) == night(4) == night(5, [7, 7]) == (1, queue)
+    assert night(6, [3]) == (0, [(1, 1), (2, 2), (3, 6)])
+
+
+def test_a_null_or_repeated_key_fails_its_iteration(runs, database):
+    for table, bad, words in [
+        ("repeated", "7", "two rows have the same key, in the row with id = 7"),
+        ("missing", "NULL", "a row has a NULL key"),
+    ]:
+        runs.put("claims.parquet", {"x": range(30_000)}, row_group_size=5000)
+        query = f"SELECT CASE WHEN $iteration = 2 AND x = 29999 THEN {bad} ELSE x END AS id FROM claims"
+        run = runs.submit(keyed(query, table, iterations=3, inputs={"claims": "claims.parquet"}))
+        assert f"iteration 2: sink `out`: {words}" in runs.failure(run)
+        assert runs.cluster.command("status", run, "--follow", check=False).returncode == 1
+        assert database.query(f"SELECT _version, count(*) FROM {table} GROUP BY 1") == [(1, 30_000)]
+
+
+def test_the_later_run_wins_though_it_delivers_first_and_is_deleted(runs, database):
+    runs.batch(1, {"id": [1]})
+    early = runs.submit(
+        keyed("SELECT id, 'early' AS who FROM days", iterations=2, inputs={"days": "days/{iteration}/"})
+    )
+    wait_for("the first version", lambda: delivery(runs.cluster, early)["version"] == 1)
+    late = runs.finish(keyed("SELECT value AS id, 'late' AS who FROM range(1, 4)"))
+    runs.cluster.wait_for_delivery(late)
+    runs.cluster.command("delete", late)
+    runs.batch(2, {"id": [1, 2, 4]})
+    runs.cluster.wait_for_phase(early, "finished")
+    assert runs.cluster.wait_for_delivery(early)["rows_not_taken"] == 0
+    assert database.query("SELECT array_agg(who ORDER BY id) FROM queue") == [(["late"] * 3 + ["early"],)]
+
+
+def test_delivery_waits_for_a_table_that_cannot_keep_the_keys_apart(runs, database):
+    database.query(f"CREATE TABLE queue ({ADDED}, id bigint); INSERT INTO queue (id) VALUES (0), (99)")
+    run = runs.finish(keyed("SELECT value AS id FROM range(2)"))
+    wait_for_reason(runs.cluster, run, "no unique index")
+    database.query("CREATE UNIQUE INDEX ON queue (id)")
+    runs.cluster.command("status", run, "--follow")
+    assert database.query("SELECT id, _run FROM queue ORDER BY id") == [(0, run), (1, run), (99, None)]
+    # They meet in one statement, or in two.
+    for count in 2, 20_000:
+        nanos = f"CASE WHEN value = {count - 1} THEN 1 ELSE value * 1000 END"
+        query = f"SELECT value AS n, arrow_cast({nanos}, 'Timestamp(Nanosecond, None)') AS id FROM range({count})"
+        wait_for_reason(runs.cluster, runs.finish(keyed(query, f"times{count}")), "are equal in the table")
+        assert database.query(f"SELECT count(*) FROM times{count}") == [(0,)]
+
+
+def test_overlapping_runs_leave_the_same_table_whatever_fails_in_a_transaction(runs, database):
+    database.query(
+        f"CREATE TABLE queue ({ADDED}, turn bigint, id bigint PRIMARY KEY, score bigint); CREATE TABLE gate (n int);"
+        + trigger("queue", "BEFORE", f"IF NEW._row = 1500 THEN {WAIT_AT_GATE} END IF; RETURN NEW;")
+    )
+    ids = []
+    for number in range(3):
+        runs.batch(1, {"n": [1]}, f"days{number}")
+        # Neighbours meet their common keys in opposite orders.
+        query = f"SELECT value * {(-1) ** number} AS turn, value AS id, n * 10 + {number} AS score FROM days, "
+        query += f"range({number * 1000}, {number * 1000 + 3000})"
+        ids.append(runs.submit(keyed(query, iterations=4, inputs={"days": f"days{number}/{{iteration}}/"})))
+
+    def expect(version):
+        wait_for("the deliveries", lambda: all(delivery(runs.cluster, run)["version"] == version for run in ids))
+        want = [(id, 10 * version + min(id // 1000, 2)) for id in range(5000)]
+        assert database.query("SELECT id, score FROM queue ORDER BY id") == want
+
+    expect(1)
+    for version, fault in enumerate([signal.SIGKILL, None, signal.SIGSTOP], 2):
+        database.query("INSERT INTO gate VALUES (1)")
+        for number in 2, 1, 0:
+            runs.batch(version, {"n": [version]}, f"days{number}")
+        for event in "PgSleep", "advisory":
+            wait_for(event, partial(database.query, "SELECT FROM pg_stat_activity WHERE wait_event = %s", event))
+        assert database.query("SELECT DISTINCT _version FROM queue") == [(version - 1,)]
+        if fault:
+            os.kill(victim := sink_writer(runs.cluster)["pid"], fault)
+        else:
+            database.kill()
+            database.start()
+        database.query("DELETE FROM gate")
+        if fault == signal.SIGKILL:
+            runs.cluster.up()
+        expect(version)
+    os.kill(victim, signal.SIGCONT)
+    assert [runs.cluster.wait_for_delivery(run)["rows_not_taken"] for run in ids] == [0, 0, 0]
+    expect(4)
+
+
+@pytest.mark.parametrize(
+    ("key", "words"),
+    [
+        ([], "has no column"),
+        (["di"], "no column `di`"),
+        (["id", "id"], "listed twice"),
+        (["n" * 300], "too long"),
+        (["l"], "cannot be in a"),
+    ],
+)
+def test_a_bad_key_is_refused(key, words, tmp_path):
+    file = SmallRuns(None, tmp_path).file(keyed("SELECT 1 AS id, [1] AS l", key=key))
+    assert words in baton("check", file, "--data", tmp_path, check=False).output
