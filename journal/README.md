@@ -106,6 +106,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [prepared-predicates](prepared-predicates.md): Rules that differ only in their numbers are parsed once.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
+- [large-carried-tables](large-carried-tables.md): Rows that are dear to save are put off until a snapshot pays, and two copies of a table take turns at being updated in place.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
 - [settled-rows](settled-rows.md): An iteration runs only the rows whose contribution is in doubt.

@@ -161,10 +161,14 @@ def test_a_finished_run_is_read_whole_and_never_computed_again(upgrade):
     assert refused.returncode == 1 and "another release" in refused.stderr
 
 
-@pytest.mark.parametrize("half", ["total / 2", "floor(total) / 2"], ids=["with a mend", "without"])
-def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade, half):
+@pytest.mark.parametrize(
+    "edit",
+    [("", ""), ("total / 2", "floor(total) / 2"), ("'n >= 4'", "'n / ' || '2 >= 2'")],
+    ids=["with a mend", "without", "not to be compiled"],
+)
+def test_a_fork_keeps_the_order_of_a_carried_tables_columns(upgrade, edit):
     present, cluster, workflow = upgrade.begin(), upgrade.cluster, LIVE.replace("RULE", "n >= 4")
-    submit(cluster, upgrade.data, workflow.replace("total / 2", half).replace("queue", "other"), "other", upgrade.data)
+    submit(cluster, upgrade.data, workflow.replace(*edit).replace("queue", "other"), "other", upgrade.data)
     cluster.wait_for_version("other", 5)
     upgrade.stop_once(present)
     swapped = workflow.replace("total / 2", "total // 2").replace("0 AS k, 0 AS total", "0 AS total, 0 AS k")

@@ -47,6 +47,7 @@ pub(crate) async fn coordinate(
 ) -> Result<(), Unavailable> {
     let mut blocklist = Blocklist::default();
     let mut retryable_failure = None;
+    let mut must_save = None;
     let mut accuser = None::<String>;
     let mut steps = 0;
     let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
@@ -202,6 +203,7 @@ pub(crate) async fn coordinate(
         (epoch, placement) = (lease.epoch, None);
         *lease.replayed.lock() = replayed;
         *lease.refresher.lock() = refresher.take();
+        *lease.must_save.lock() = must_save;
         kept.begin(epoch, admitted);
         tracing::info!(
             run = id,
@@ -282,6 +284,7 @@ pub(crate) async fn coordinate(
         retryable_failure = Some(cause);
         replayed = lease.replayed.lock().take();
         refresher = lease.refresher.lock().take();
+        must_save = *lease.must_save.lock();
         let has_saved = replayed.is_some() || lease.record().saved_version() > record.saved_version();
         steps = if has_saved { 0 } else { steps };
         sleep(BACKOFF_STEP * steps.min(most_steps)).await;

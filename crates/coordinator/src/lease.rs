@@ -50,6 +50,8 @@ pub(crate) struct Lease {
     pub replayed: Mutex<Option<Saved>>,
     /// The worker that made the last refresh, if this one could not. It is handed from epoch to epoch.
     pub refresher: Mutex<Option<String>>,
+    /// A version whose carried rows must not be put off, as the next one stops the run. It is handed from epoch to epoch.
+    pub must_save: Mutex<Option<baton_protocol::Version>>,
     /// It goes with the next write.
     pub expected_end_ms: Mutex<Option<u64>>,
     /// Locked for the whole of a write, so that the coordinator's own writes do not undo each other's compare-and-swap.
@@ -76,6 +78,7 @@ impl Lease {
             old_batches: OldBatches::default(),
             replayed: Mutex::default(),
             refresher: Mutex::default(),
+            must_save: Mutex::default(),
             entry: entry.into(),
         }
     }

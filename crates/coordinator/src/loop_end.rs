@@ -16,6 +16,7 @@ use baton_protocol::{
     ledger::{Finish, Ledger},
     reasons::{Code, Reason},
     record::{RunRecord, Saved},
+    saving::{Occasion, Saving},
     view::Phase,
 };
 use baton_runtime::{
@@ -23,7 +24,7 @@ use baton_runtime::{
 };
 use baton_submission::Submission;
 use bytes::Bytes;
-use futures::future::join3;
+use futures::future::join4;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -133,7 +134,10 @@ impl LoopEnd {
             self.set_start_state(Vec::new());
         }
         *self.has_begun.lock() = true;
-        executor.open_everywhere(&Open { version: BEFORE_LOOP, last: false, state: Vec::new(), work: common }, own);
+        executor.open_everywhere(
+            &Open { version: BEFORE_LOOP, last: false, saving: Saving::Now, state: Vec::new(), work: common },
+            own,
+        );
     }
 
     pub(crate) fn has_begun(&self) -> bool {
@@ -155,8 +159,9 @@ impl LoopEnd {
                 self.batches.log.write(lease, |record| self.report(record)).await;
             }
         };
-        join3(
+        join4(
             self.open_versions(executor, lease, submission, stop_after),
+            self.go_back_to_save(executor, lease),
             self.settle_doubts(executor, lease, submission),
             log_batches,
         )
@@ -195,6 +200,18 @@ impl LoopEnd {
         }
     }
 
+    /// Ends the epoch if it cannot get past a version whose carried rows were put off. The workers no longer have those, so the
+    /// next epoch computes them again, and saves them.
+    async fn go_back_to_save(&self, executor: &Executor, lease: &Lease) {
+        let stranded = |ledger: &mut Ledger<_, _>| {
+            let stop = ledger.failed().into_iter().chain(self.outgrown_at.lock().map(|(at, _)| at)).min()?;
+            stop.checked_sub(1).filter(|&version| ledger.is_put_off(version))
+        };
+        let version = self.ledger.wait(stranded).await;
+        *lease.must_save.lock() = Some(version);
+        self.fault(executor.start.coordinator, version, Fault::RetryableFailure(RetryableFailure::Regroup));
+    }
+
     async fn open_versions(
         &self,
         executor: &Arc<Executor>,
@@ -202,12 +219,19 @@ impl LoopEnd {
         submission: &Submission,
         stop_after: Option<Version>,
     ) -> Infallible {
+        let (record, mut began) = (lease.record(), None);
+        let was_replanned = record.replans.changes().last().is_some_and(|it| it.epoch + 1 == record.epoch);
+        let (is_retry, has_stream) = (record.epoch > 1 && !was_replanned, submission.has_stream());
+        let stops = [stop_after, lease.stops_after, *lease.must_save.lock()];
         loop {
             let openable = |ledger: &mut Ledger<_, _>| {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
             };
             let (version, state) = self.ledger.wait(openable).await;
-            if let Err(fault) = self.open(executor, lease, submission, version, &state).await {
+            let must_save = has_stream || stops.contains(&Some(version)) || submission.is_outdated_in(version + 1);
+            let occasion =
+                Occasion { age: began.get_or_insert_with(tokio::time::Instant::now).elapsed(), must_save, is_retry };
+            if let Err(fault) = self.open(executor, lease, submission, (version, occasion), &state).await {
                 if let Fault::RetryableFailure(RetryableFailure::Unreadable(_)) = fault {
                     executor.data_root().inputs.note_outage(&executor.start.definition.data);
                 }
@@ -313,7 +337,7 @@ impl LoopEnd {
         executor: &Arc<Executor>,
         lease: &Lease,
         submission: &Submission,
-        version: Version,
+        (version, occasion): (Version, Occasion),
         state: &[Bytes],
     ) -> Result<(), Fault> {
         let graph = &executor.plan.graph;
@@ -343,11 +367,13 @@ impl LoopEnd {
         // A scratch run ends here, but for its workers the iteration is what it was in its parent.
         let (last, finish) =
             (finish.is_some(), finish.or((lease.stops_after == Some(version)).then_some(Finish::Counted)));
-        self.ledger.update(|ledger| {
+        let saving = self.ledger.update(|ledger| {
+            let saving = ledger.order_saving(occasion);
             ledger.open(version, finish);
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
+            saving
         });
-        let open = Open { version, last, state: state.to_vec(), work: Work::default() };
+        let open = Open { version, last, saving, state: state.to_vec(), work: Work::default() };
         let sole_reader =
             old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);
         executor.open_version(open, share_out_batches(executor, version, &batches, sole_reader)).await?;

@@ -245,7 +245,8 @@ async fn compute(executor: &Arc<Executor>, loop_end: &LoopEnd) -> Result<(), Sto
         let (version, state) = loop_end.ledger.wait(|ledger| ledger.openable()).await;
         loop_end.batches.note_read(graph, version, &[], Vec::new());
         loop_end.ledger.update(|ledger| ledger.open(version, Some(Finish::Counted)));
-        let open = Open { version, last: graph.iterations == 1, state, work: Work::default() };
+        let open =
+            Open { version, last: graph.iterations == 1, saving: Default::default(), state, work: Work::default() };
         if let Err(fault) = executor.open_version(open, vec![Work::default(); start.worker_group.len()]).await {
             loop_end.fault(start.coordinator, version, fault);
         }

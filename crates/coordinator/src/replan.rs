@@ -67,9 +67,9 @@ pub(crate) async fn improve(
         }
 
         tracing::info!(run = start.run.id, reason = better.reason, "the run is planned again");
-        // What is complete is saved first. What is only under way is done sooner by the new plan.
+        // What can be saved is saved first. The rest is done sooner by the new plan.
         loop_end.ledger.update(Ledger::wind_down);
-        let complete = loop_end.ledger.peek(Ledger::complete_through);
+        let complete = loop_end.ledger.peek(Ledger::savable_through);
         loop_end.ledger.until(|ledger| ledger.saved_through() >= complete).await;
         return lease.write(|record| record.replans.add(lease.epoch, complete, &better.reason, &revision)).await;
     }

@@ -238,6 +238,8 @@ impl<'a> Saver<'a> {
                 let replaced = self.head.snapshot.replace(complete.version).filter(|_| self.has_stream);
                 self.head.earlier = replaced.zip(Some(std::mem::take(&mut self.head.carried)));
                 earlier_inline = std::mem::take(&mut inline);
+            } else if complete.checkpoints.is_put_off {
+                self.head.snapshot = Some(complete.version + 1);
             }
             for rows in complete.checkpoints.carried {
                 match rows {

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use baton_columns::{Batch, Column, Kernels, Selection, simd};
+use baton_columns::{Batch, Column, Int, Kernels, Selection, simd, with_ints};
 use baton_plan::{CarriedTable, EvalError, Expr, has_floats};
 use baton_types::{Style, formatter};
 
 use crate::{
     Part, Result,
     join::Index,
-    keys::{KeyTable, MISSING},
+    keys::{Id, KeyTable, MISSING},
     part::IndexName,
 };
+
+/// Patching a row costs as much as copying so many.
+const ROWS_PER_PATCHED: usize = 8;
 
 /// The table before the first iteration. A NULL key, or one that repeats, is an error.
 pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
@@ -24,7 +27,7 @@ pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
 
 /// `old`, with the rows of `update` inserted or replaced by key. A NULL key, or one that repeats, is an error.
 pub fn update(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
-    apply(table, old, &update.whole()).map_err(|error| error.within(&format!("update of `{}`", table.name)))
+    apply(table, old, update).map_err(|error| error.within(&format!("update of `{}`", table.name)))
 }
 
 /// The rows of `old` that have none of these `keys`, and those that have one; or `None` if no row has. Keys may repeat, or be NULL.
@@ -33,17 +36,18 @@ pub fn delete(table: &CarriedTable, old: &Part, keys: &Part) -> Result<Option<(P
         return Ok(None);
     }
     let (index, keys) = (index(table, old)?, keys.whole());
-    let mut is_deleted = vec![false; old.rows()];
-    for place in index.keys.find(keys.columns(), keys.rows(), false)?.into_iter().filter(|&place| place != MISSING) {
-        is_deleted[place as usize] = true;
+    let is_deleted = marked(&index.keys.find(keys.columns(), keys.rows(), false)?, old.rows());
+    let part = |rows: &BooleanBuffer| Part::new(table.schema.clone(), vec![index.rows.filter(rows).materialise()]);
+    Ok(is_deleted.has_true().then(|| (part(&!&is_deleted), part(&is_deleted))))
+}
+
+/// Which of so many `rows` are among the `places`.
+fn marked(places: &[Id], rows: usize) -> BooleanBuffer {
+    let mut words = vec![0u64; rows / 64 + 1];
+    for &place in places.iter().filter(|&&place| place != MISSING) {
+        words[place as usize / 64] |= 1 << (place % 64);
     }
-    let (deleted, kept): (Vec<_>, Vec<_>) = (0..old.rows() as u32).partition(|&row| is_deleted[row as usize]);
-    let part = |rows: Vec<u32>| {
-        let rows = Selection::new(rows);
-        let columns = index.rows.columns().iter().map(|column| column.take(&rows).materialise());
-        Part::new(table.schema.clone(), vec![Batch::new(columns.collect(), rows.rows())])
-    };
-    Ok((!deleted.is_empty()).then(|| (part(kept), part(deleted))))
+    BooleanBuffer::new(words.into(), 0, rows)
 }
 
 /// Orders the saved rows of one key: by version, and a deletion before the update of the same version.
@@ -115,42 +119,81 @@ fn newest_rows(key: &[Column], versions: &Column) -> Selection {
 }
 
 /// Every row keeps its place. So each version inherits the index of the one before, and adds the new keys to that.
-fn apply(table: &CarriedTable, old: &Part, update: &Batch) -> Result<Part> {
-    let (index, key, known) = (index(table, old)?, update.project(&table.key), old.rows());
+fn apply(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
+    let index = index(table, old)?;
+    let (rows, earlier) = match rewritten(table, &index.rows, update.batches()) {
+        Some(rows) => (rows, None),
+        None => overwritten(table, &index, &update.whole())?,
+    };
+    if rows.rows() == old.rows() {
+        rows.project(&table.key).columns().iter().for_each(Column::fix);
+    }
+    let keys = index.keys.extended(&rows.project(&table.key), Kernels::configured())?;
+    let part = Part::new(table.schema.clone(), vec![rows]);
+    if let Some(keys) = keys {
+        *part.index(index_name(table), |rows| Ok(Index::with_keys(rows, keys)))?.earlier.lock() = earlier;
+    }
+    Ok(part)
+}
+
+/// The new rows, if the `update` has the `old` keys in their order, as one that is computed from the table has. No key is then looked up.
+fn rewritten(table: &CarriedTable, old: &Batch, update: &[Batch]) -> Option<Batch> {
+    let is_stretch = |new: &Column, old: &Column, start: usize| {
+        let Some((ints, old)) = new.ints().zip(old.ints()).filter(|_| new.nulls().is_none()) else { return false };
+        let old = old.slice(start, ints.len());
+        with_ints!(ints, |new| with_ints!(old, |old| {
+            new.iter().zip(old).fold(true, |all, (new, old)| all & (new.wide() == old.wide()))
+        }))
+    };
+    let (mut end, rows) = (0, update.iter().map(Batch::rows).sum::<usize>());
+    let is_next = |batch: &Batch| {
+        end += batch.rows();
+        table.key.iter().all(|&at| is_stretch(batch.column(at), old.column(at), end - batch.rows()))
+    };
+    let column = |(at, old): (usize, &Column)| match table.key.contains(&at) {
+        true => old.clone(),
+        false => Column::concat(&Vec::from_iter(update.iter().map(|batch| batch.column(at).clone()))),
+    };
+    (rows > 0 && rows == old.rows() && update.iter().all(is_next))
+        .then(|| Batch::new(old.columns().iter().enumerate().map(column).collect(), rows))
+}
+
+/// The rows that an update was applied to, and the places that it wrote.
+///
+/// That version's stages and its checkpoint may still read them. They mostly no longer do when the next update comes, which is then written
+/// into them. So two copies of a table take turns, and an update touches only the rows that it and the one before have changed.
+pub(crate) struct Earlier {
+    columns: Vec<Column>,
+    places: Vec<Id>,
+}
+
+fn overwritten(table: &CarriedTable, index: &Index, update: &Batch) -> Result<(Batch, Option<Earlier>)> {
+    let (key, known) = (update.project(&table.key), index.rows.rows());
     let mut places =
         if known == 0 { vec![MISSING; update.rows()] } else { index.keys.find(key.columns(), key.rows(), false)? };
     let is_new = simd::bits(&places, |place| place == MISSING);
-    let (added, mut is_replaced) = (Selection::from_mask(&is_new), vec![0u64; known / 64 + 1]);
-    for &place in places.iter().filter(|&&place| place != MISSING) {
-        is_replaced[place as usize / 64] |= 1 << (place % 64);
-    }
-    let replaced = simd::count_set(&BooleanBuffer::new(is_replaced.into(), 0, known));
+    let (added, replaced) = (Selection::from_mask(&is_new), simd::count_set(&marked(&places, known)));
     is_new.set_indices().zip(known as u32..).for_each(|(row, place)| places[row] = place);
     // Two rows that have a key of the table meet at its place, so mostly only the new keys need to be compared.
     let suspects = if replaced + added.rows() == update.rows() { key.take(&added) } else { key };
     let count_distinct = || Ok(KeyTable::of(suspects.columns(), suspects.rows(), Kernels::configured())?.0.len());
     check_keys(suspects.columns(), count_distinct)?;
 
+    let (rows, earlier) = (known + added.rows(), index.earlier.lock().take());
+    let (spare, stale) = earlier.map(|it| (it.columns, it.places)).unwrap_or_default();
+    let (mut spare, appended) = (spare.into_iter(), Vec::from_iter(known as Id..rows as Id));
     let column = |(at, (old, new)): (usize, (&Column, &Column))| {
+        let earlier = spare.next().map(|column| (column, &stale[..]));
         // Two floats can be one key, and still differ.
-        let is_unchanged = replaced == 0 || (table.key.contains(&at) && !has_floats(old.data_type()));
-        match is_unchanged {
-            true if added.rows() == 0 && table.key.contains(&at) => {
-                old.fix();
-                old.clone()
-            }
-            true => Column::concat(&[old.clone(), new.take(&added)]),
-            false => old.overwritten(known + added.rows(), &places, new),
+        match table.key.contains(&at) && !has_floats(old.data_type()) {
+            true => old.overwritten(rows, &appended, &new.take(&added), earlier),
+            false => old.overwritten(rows, &places, new, earlier),
         }
     };
-    let columns = index.rows.columns().iter().zip(update.columns()).enumerate().map(column);
-    let rows = Batch::new(columns.collect(), known + added.rows());
-    let keys = index.keys.extended(&rows.project(&table.key), Kernels::configured())?;
-    let part = Part::new(table.schema.clone(), vec![rows]);
-    if let Some(keys) = keys {
-        part.index(index_name(table), |rows| Ok(Index::with_keys(rows, keys)))?;
-    }
-    Ok(part)
+    let columns = index.rows.columns().iter().zip(update.columns()).enumerate().map(column).collect();
+    let earlier =
+        (places.len() * ROWS_PER_PATCHED <= rows).then(|| Earlier { columns: index.rows.columns().to_vec(), places });
+    Ok((Batch::new(columns, rows), earlier))
 }
 
 /// The name under which a join on the table's key finds the same index.

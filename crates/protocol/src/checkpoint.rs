@@ -13,6 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     str::FromStr,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,24 +27,9 @@ use crate::{
     stored::{Stored, format8},
 };
 
-/// Carried tables are saved whole at least this often, so that the changes before can be removed.
-const LONGEST_SNAPSHOT_PERIOD: u64 = 16;
-/// They are saved whole sooner if that adds no more than this part to what is written.
-const SNAPSHOT_COST_DIVISOR: u64 = 4;
-
 /// The group of Loop End's files in a run with a Kafka topic. A cut cannot be computed again once a record has come late, so they
 /// are on as many machines as [irreplaceable](FileName::irreplaceable) files. No [`Origin`] has this number.
 pub const GROUP_WITH_CUTS: usize = 3;
-
-/// Whether a worker saves all of its carried rows in `version`, and not only the `changed` ones.
-///
-/// A restore reads the last snapshot and all changes since, so tables that change much get snapshots often. A snapshot
-/// replaces earlier files only if every worker takes it in the same version. Workers decide alone, but their periods are
-/// powers of two, so they all meet at the longest of them.
-pub fn is_snapshot(version: Version, rows: u64, changed: u64) -> bool {
-    let period = (SNAPSHOT_COST_DIVISOR * rows.saturating_sub(changed)).div_ceil(changed.max(1));
-    (version - 1).is_multiple_of(period.min(LONGEST_SNAPSHOT_PERIOD).next_power_of_two())
-}
 
 /// Groups items, in order, into lists that each fit a file. An item that is larger than a file has a list of its own.
 pub fn pack<T>(items: Vec<T>, file_bytes: usize, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
@@ -107,7 +93,7 @@ pub struct Head {
     pub segments: Vec<Segment>,
     /// Files that each hold a list of [`CarriedBatch`].
     pub carried: Vec<FileName>,
-    /// The version of the snapshot that those begin with, if it is known. They hold the tables after any version since.
+    /// If it is known, the version from which on those hold the tables after any version. It is mostly that of the snapshot that they begin with.
     #[serde(default)]
     pub snapshot: Option<Version>,
     /// For a run with a stream: the snapshot before that, with its files. A question about the newest version may need the
@@ -251,6 +237,12 @@ pub struct Checkpoints {
     pub snapshots: usize,
     /// Those rows, or the files that have them.
     pub carried: Vec<CarriedRows>,
+    /// Whether one of them has [put off](crate::saving) its rows, so that no checkpoint can end at this version.
+    #[serde(default)]
+    pub is_put_off: bool,
+    /// If one of them asks for a snapshot: how long the slowest expects that to take.
+    #[serde(default)]
+    pub snapshot_cost: Option<Duration>,
 }
 
 impl Checkpoints {
@@ -259,6 +251,8 @@ impl Checkpoints {
         self.workers += other.workers;
         self.snapshots += other.snapshots;
         self.carried.extend(other.carried);
+        self.is_put_off |= other.is_put_off;
+        self.snapshot_cost = self.snapshot_cost.max(other.snapshot_cost);
     }
 
     /// How much of Loop End's memory they take.
@@ -407,13 +401,6 @@ mod tests {
 
     use super::*;
     use crate::stored;
-
-    #[test]
-    fn snapshots_are_as_frequent_as_they_are_cheap() {
-        let snapshots = |changed| Vec::from_iter((1..=20).filter(|&version| is_snapshot(version, 1000, changed)));
-        assert_eq!((snapshots(0), snapshots(200), snapshots(500)), (vec![1, 17], vec![1, 17], vec![1, 5, 9, 13, 17]));
-        assert_eq!((snapshots(900).len(), snapshots(1000).len()), (20, 20));
-    }
 
     #[test]
     fn a_sink_file_is_kept_only_if_its_epoch_saved_its_version() {

@@ -6,7 +6,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Version, checkpoint::Checkpoints, failure::Failure, view::EndedBy};
+use crate::{
+    Version,
+    checkpoint::Checkpoints,
+    failure::Failure,
+    saving::{Occasion, Saving, Schedule},
+    view::EndedBy,
+};
 
 /// The loop waits once this many versions are open or unsaved, whatever `in_flight` is. No version needs a later one.
 const MAX_UNSAVED_VERSIONS: u64 = 256;
@@ -99,6 +105,7 @@ pub struct Ledger<S, O> {
     saved: Version,
     last: Option<(Version, Finish)>,
     failure: Option<(Version, Failure)>,
+    snapshots: Schedule,
 }
 
 impl<S: Clone, O> Ledger<S, O> {
@@ -120,6 +127,7 @@ impl<S: Clone, O> Ledger<S, O> {
             saved,
             last,
             failure,
+            snapshots: Schedule::after(saved),
         }
     }
 
@@ -142,15 +150,38 @@ impl<S: Clone, O> Ledger<S, O> {
     /// The next version and its state, if it may open now.
     pub fn openable(&self) -> Option<(Version, S)> {
         let version = self.opened + 1;
-        let has_room = version - self.saved <= MAX_UNSAVED_VERSIONS
-            && self.unsaved_bytes.values().sum::<usize>() < self.max_unsaved_bytes
-            && version - self.complete_through() <= most_unfinished(self.in_flight);
         let state = self.states.get(&version)?;
-        (has_room && !self.is_winding_down && self.last.is_none() && self.failure.is_none())
-            .then(|| (version, state.clone()))
+        // Nothing else would save the versions that have been put off.
+        let is_wanted = (self.has_room_for(version) && !self.is_winding_down) || self.is_put_off(self.opened);
+        (is_wanted && self.last.is_none() && self.failure.is_none()).then(|| (version, state.clone()))
     }
 
-    /// No further version is to open in this epoch. Gives the newest that has.
+    fn has_room_for(&self, version: Version) -> bool {
+        version - self.saved <= MAX_UNSAVED_VERSIONS
+            && self.unsaved_bytes.values().sum::<usize>() < self.max_unsaved_bytes
+            && version - self.complete_through() <= most_unfinished(self.in_flight)
+    }
+
+    /// What the next version to open does with its carried rows. Ask once for each.
+    pub fn order_saving(&mut self, occasion: Occasion) -> Saving {
+        let (version, last) = (self.opened + 1, self.snapshots.last().max(self.saved));
+        let bytes_since: usize = self.unsaved_bytes.range(last + 1..).map(|(_, bytes)| bytes).sum();
+        let is_pressed = version - last >= MAX_UNSAVED_VERSIONS / 2 || bytes_since >= self.max_unsaved_bytes / 2;
+        let must_save = occasion.must_save || self.is_winding_down || !self.has_room_for(version);
+        self.snapshots.order(version, Occasion { must_save, ..occasion }, is_pressed)
+    }
+
+    /// Whether `version` is complete, and yet no checkpoint can end at it.
+    pub fn is_put_off(&self, version: Version) -> bool {
+        self.underway.get(&version).is_some_and(|it| it.checkpoints.is_put_off) && version <= self.complete_through()
+    }
+
+    /// The iteration that has failed.
+    pub fn failed(&self) -> Option<Version> {
+        self.failure.as_ref().map(|(version, _)| *version)
+    }
+
+    /// No further version is to open in this epoch, but for one that saves what has been put off. Gives the newest that has.
     pub fn wind_down(&mut self) -> Version {
         self.is_winding_down = true;
         self.opened
@@ -179,6 +210,7 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn checkpoint(&mut self, version: Version, checkpoints: Checkpoints) {
         let Some(underway) = self.underway.get_mut(&version) else { return };
         *self.unsaved_bytes.entry(version).or_default() += checkpoints.bytes();
+        self.snapshots.note(version, checkpoints.is_put_off, checkpoints.snapshot_cost);
         underway.checkpoints.merge(checkpoints);
     }
 
@@ -191,7 +223,7 @@ impl<S: Clone, O> Ledger<S, O> {
 
     /// Whether [`Ledger::cut`] would end the run.
     pub fn is_ending(&self) -> bool {
-        self.ending_after(self.complete_through()).is_some()
+        self.ending_after(self.savable_through()).is_some()
     }
 
     /// Whether the run or the epoch is ending, or the loop has come half way to a bound on what is unsaved.
@@ -202,9 +234,9 @@ impl<S: Clone, O> Ledger<S, O> {
             || self.unsaved_bytes.values().sum::<usize>() >= self.max_unsaved_bytes / 2
     }
 
-    /// Takes every version that is complete, if there is anything to save.
+    /// Takes every version that can be saved, if there is anything to save.
     pub fn cut(&mut self) -> Option<Cut<S, O>> {
-        let through = self.complete_through();
+        let through = self.savable_through();
         let ending = self.ending_after(through);
         if through == self.cut && ending.is_none() {
             return None;
@@ -238,6 +270,12 @@ impl<S: Clone, O> Ledger<S, O> {
             underway.checkpoints.workers == self.workers && underway.output.is_some() && !has_failed
         };
         self.cut + self.underway.iter().take_while(is_complete).count() as u64
+    }
+
+    /// The newest complete version at which a checkpoint can end.
+    pub fn savable_through(&self) -> Version {
+        let mut complete = self.underway.range(..=self.complete_through());
+        complete.rfind(|(_, underway)| !underway.checkpoints.is_put_off).map_or(self.cut, |(version, _)| *version)
     }
 
     fn ending_after(&self, version: Version) -> Option<Ending> {
@@ -300,6 +338,35 @@ mod tests {
         complete(&mut ledger, 37);
         let cut = ledger.cut().unwrap();
         assert_eq!((numbers(&cut), cut.pending, cut.ending), (vec![37, 38], vec![39, 40, 41], None));
+    }
+
+    fn put_off(ledger: &mut Ledger<Version, ()>, version: Version) {
+        ledger.checkpoint(version, Checkpoints { is_put_off: true, ..of_workers(0) });
+        complete(ledger, version);
+    }
+
+    #[test]
+    fn versions_that_are_put_off_are_saved_with_a_later_one_even_if_the_epoch_winds_down() {
+        let mut ledger = three_in_flight();
+        ledger.wind_down();
+        complete(&mut ledger, 37);
+        put_off(&mut ledger, 38);
+        assert_eq!((numbers(&ledger.cut().unwrap()), ledger.openable()), (vec![37], None));
+        put_off(&mut ledger, 39);
+        assert!(ledger.cut().is_none());
+        assert_eq!((ledger.openable(), ledger.order_saving(Occasion::default())), (Some((40, 40)), Saving::Snapshot));
+        ledger.open(40, None);
+        complete(&mut ledger, 40);
+        let cut = ledger.cut().unwrap();
+        assert_eq!((numbers(&cut), cut.pending, ledger.openable()), (vec![38, 39, 40], vec![41, 42, 43], None));
+    }
+
+    #[test]
+    fn a_run_does_not_fail_before_the_version_before_can_be_saved() {
+        let mut ledger = three_in_flight();
+        put_off(&mut ledger, 37);
+        ledger.fail(38, Failure::new("bad", ""));
+        assert!(ledger.is_put_off(37) && !ledger.is_ending() && ledger.cut().is_none());
     }
 
     #[test]

@@ -54,6 +54,7 @@ pub mod replans;
 pub mod restrictions;
 pub mod retry_status;
 pub mod review;
+pub mod saving;
 pub mod scale_out;
 pub mod sent_models;
 pub mod stored;

@@ -25,6 +25,8 @@ const MOST_ROWS_PER_SELECTED: usize = 8;
 pub(super) struct Fixedness {
     is_fixed: AtomicBool,
     digest: OnceLock<u128>,
+    /// The fixed column of which it is a slice, and where it starts in that. Slices are made anew in each version.
+    whole: OnceLock<(Column, usize)>,
 }
 
 impl Column {
@@ -33,6 +35,13 @@ impl Column {
         if matches!(&self.0.form, Form::Stored(stored) if !matches!(stored.values, Values::Arrow(_))) {
             self.0.fixedness.is_fixed.store(true, Relaxed);
         }
+    }
+
+    /// Marks a slice of the fixed column `whole`, from this `offset` on.
+    pub(super) fn fix_as_part(&self, whole: &Self, offset: usize) {
+        self.fix();
+        let (whole, start) = whole.0.fixedness.whole.get().map_or((whole, 0), |(whole, start)| (whole, *start));
+        self.0.fixedness.whole.get_or_init(|| (whole.clone(), start + offset));
     }
 
     /// Whether it has been marked as fixed, or is a slice of a column that has.
@@ -44,6 +53,9 @@ impl Column {
     /// differently have different digests.
     fn digest(&self) -> u128 {
         *self.0.fixedness.digest.get_or_init(|| {
+            if let Some((whole, offset)) = self.0.fixedness.whole.get() {
+                return Digest::of_value((whole.digest(), offset, self.rows())).0;
+            }
             let mut digester = Digester::default();
             let mut add = |bytes: &[u8]| digester.add(bytes);
             add(format!("{:?} {} {}", self.data_type(), self.rows(), self.as_constant().is_some()).as_bytes());

@@ -319,7 +319,7 @@ impl Column {
                 let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
                 let slice = Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls);
                 if self.is_fixed() {
-                    slice.fix();
+                    slice.fix_as_part(self, offset);
                 }
                 slice
             }

@@ -32,8 +32,28 @@ struct Matches {
     /// Keeps its address, which is in the entry's name, from being used for other keys.
     _keys: Weak<Keys>,
     /// `None` if a key has failed.
-    ids: Option<Column>,
-    are_all_found: bool,
+    ids: Option<Positions>,
+}
+
+enum Positions {
+    /// Each row has the id after that of the row before, from this one on, as where a carried table has a row for each of them.
+    From(Id),
+    /// With whether all were found.
+    Each(Column, bool),
+}
+
+impl Positions {
+    fn of(ids: Vec<Id>, is_unique: bool) -> Self {
+        let are_all_found = !ids.contains(&MISSING);
+        if are_all_found && is_unique && ids.iter().zip(ids[0]..).fold(true, |all, (&id, next)| all & (id == next)) {
+            return Self::From(ids[0]);
+        }
+        Self::Each(as_column(ids), are_all_found)
+    }
+}
+
+fn as_column(ids: Vec<Id>) -> Column {
+    Column::from_ints(DataType::Int32, Selection::new(ids).positions().narrowed(), None)
 }
 
 /// The index of some batches of fixed keys.
@@ -67,15 +87,23 @@ impl FixedJoinSpec {
             let make = || {
                 let key = self.left_key.of_bases(&lineage, iteration);
                 let ids = key.and_then(|key| keys.find(&key, lineage.base_rows(), nulls_match).ok());
-                let are_all_found = ids.as_ref().is_some_and(|ids| !ids.contains(&MISSING));
-                let column = |ids| Column::from_ints(DataType::Int32, Selection::new(ids).positions().narrowed(), None);
-                Matches { _keys: Arc::downgrade(keys), ids: ids.map(column), are_all_found }
+                Matches { _keys: Arc::downgrade(keys), ids: ids.map(|ids| Positions::of(ids, keys.is_unique())) }
             };
             (will_stay && lineage.is_dense()).then(|| entries.get_or_make(name, 4 * lineage.base_rows(), make))?
         })?;
-        let ids = lineage.follow(matches.ids.as_ref()?);
+        let (rows, is_whole) = (lineage.base_rows(), Arc::ptr_eq(keys, &index.keys));
+        let (ids, are_all_found) = match matches.ids.as_ref()? {
+            &Positions::From(first) if is_whole => {
+                let right = index.rows.slice(first as usize, rows);
+                let right = Batch::new(right.columns().iter().map(|it| lineage.follow(it)).collect(), left.rows());
+                return Some(Found::One(Selection::cycle(left.rows(), 1), right));
+            }
+            &Positions::From(first) => (as_column(Vec::from_iter(first..first + rows as Id)), true),
+            Positions::Each(ids, are_all_found) => (ids.clone(), *are_all_found),
+        };
+        let ids = lineage.follow(&ids);
         let ids = ids.as_positions().expect("ids are integers");
-        if matches.are_all_found && keys.is_unique() && Arc::ptr_eq(keys, &index.keys) {
+        if are_all_found && keys.is_unique() && is_whole {
             let rows = if self.is_lasting { &index.rows } else { index.narrow_rows() };
             return Some(Found::One(ids.clone(), rows.clone()));
         }

@@ -6,11 +6,13 @@ use std::{
 };
 
 use baton_columns::{Batch, Column, Kernels, Selection, is_stored_as_ints, simd};
+use parking_lot::Mutex;
 
 use super::{bloom_filter::BloomFilter, consecutive::Consecutive, ranks::Ranks};
 use crate::{
     Result,
-    keys::{Codes, Id, KeyTable, MISSING},
+    carried::Earlier,
+    keys::{Codes, Id, KeyTable, MISSING, run_starts},
     order::Buckets,
 };
 
@@ -28,6 +30,8 @@ pub(crate) struct Index {
     /// Whether its keys were made of fixed columns, for the indexes of many versions.
     pub is_fixed: bool,
     narrow_rows: OnceLock<Batch>,
+    /// Of a carried table, until its next update.
+    pub earlier: Mutex<Option<Earlier>>,
 }
 
 /// The part of an index that depends on the key columns alone.
@@ -51,7 +55,7 @@ pub(crate) enum Ids {
 
 /// What a batch of keys has matched.
 pub(crate) enum Found {
-    /// Each has exactly one match: its position in this batch.
+    /// Each has exactly one match: its position in this batch. One [round](Selection::cycle) says that they are side by side.
     One(Selection, Batch),
     /// The id of each, or [`MISSING`].
     Ids(Vec<Id>),
@@ -87,6 +91,7 @@ impl Index {
             bloom_filter: BloomFilter::default(),
             is_fixed: false,
             narrow_rows: OnceLock::new(),
+            earlier: Mutex::default(),
         }
     }
 
@@ -141,6 +146,16 @@ impl Index {
             && let Some(codes) = Codes::of(key, rows)
         {
             return self.find_coded(&codes, nulls_match);
+        }
+        // Rows that are clustered by the key need one look-up for each run.
+        if kernels == Kernels::Fast
+            && !key.is_empty()
+            && let Some(mut starts) = run_starts(key, rows)
+        {
+            let heads = Batch::new(key.to_vec(), rows).take(&Selection::new(starts.clone()));
+            let ids = self.keys.find(heads.columns(), heads.rows(), nulls_match)?;
+            starts.push(rows as u32);
+            return Ok(Found::Ids(simd::fill_runs(&ids, &starts)));
         }
         // Hashing a text costs as much as looking it up.
         let are_ints = !key.is_empty() && key.iter().all(|column| is_stored_as_ints(column.data_type()));

@@ -240,6 +240,9 @@ impl Join {
     fn push_found(&mut self, left: Batch, index: &Index, found: Found, next: &mut Downstream) -> Result<()> {
         let keys = &index.keys;
         match found {
+            Found::One(positions, right) if positions.period() == Some(left.rows()) => {
+                self.matcher.push_beside(left, &right, next)
+            }
             Found::One(positions, right) => self.matcher.push_beside(left, &right.take(&positions), next),
             Found::Ids(ids) => {
                 self.matcher.push_found(left, &index.rows, ids, keys.is_unique(), |id| keys.rows_of(id), next)

@@ -109,3 +109,29 @@ fn a_table_that_grows_finds_every_key_again() {
         assert_same_rows(rows(&part.unwrap()), want.rows);
     });
 }
+
+#[test]
+fn an_update_in_place_changes_no_version_that_is_still_read() {
+    for_seeds(20, |random| {
+        let (table, mut model) = (described(&[const { DataType::Int64 }; 3], 1), BTreeMap::new());
+        let sorted = |model: &BTreeMap<i64, i64>| Table::of_ints(model.iter().map(|(&key, &it)| [key, it, it % 3]));
+        model.extend((0..3000).map(|key| (key * 2, 0)));
+        let (mut part, mut readers) = (carried::start(&table, &sorted(&model).part(random)).unwrap(), Vec::new());
+        for version in 1..30 {
+            // Values outgrow their width, keys are added, and now and then all rows are rewritten.
+            let keys = match version % 9 {
+                0 => Vec::from_iter(model.keys().copied()),
+                _ => Vec::from_iter((0..random.random_range(0..40)).map(|_| random.random_range(0..6000))),
+            };
+            let changes = BTreeMap::from_iter(keys.into_iter().map(|key| (key, version * version * 50 + key % 5)));
+            let new = carried::update(&table, &part, &sorted(&changes).part(random)).unwrap();
+            let old = std::mem::replace(&mut part, new);
+            readers.extend(random.random_bool(0.2).then(|| (old.batches()[0].slice(0, 2999), rows(&old))));
+            model.extend(changes);
+            assert_same_rows(rows(&part), sorted(&model).rows);
+        }
+        for (batch, then) in readers {
+            assert_eq!(rows_of(&batch), then[..2999]);
+        }
+    });
+}

@@ -120,7 +120,12 @@ impl Chooser<'_> {
         let lookup_keys = join.keys.iter().map(|(left, right)| if is_flipped { left } else { right });
         let has_repeats = rows(inputs[lookup]) > 2.0 * self.facts.estimates[inputs[lookup]].groups(lookup_keys);
         let pairs = if has_repeats && join.kind.gives_right_columns() { rows(self.node) } else { 0.0 };
-        let finding = cost::probe(join.keys.len(), rows(inputs[lookup]) / self.prices.lanes(&after[lookup]));
+        // Prepared rows remember their places in a carried table, and are sorted by its key if they are sharded by it.
+        let is_gather = self.facts.scoped.prepared(inputs[probe]).is_some()
+            && moves[lookup] == Move::Stay
+            && matches!(self.unrenamed(inputs[lookup]), Relation::Carried(_));
+        let entries = rows(inputs[lookup]) / self.prices.lanes(&after[lookup]);
+        let finding = if is_gather { cost::probe(1, 1.0) } else { cost::probe(join.keys.len(), entries) };
         let mut cost = self.prices.work(place, rows(inputs[probe]) * finding + pairs * cost::PAIR);
         let mut amortised = 0.0;
         for side in [0, 1] {

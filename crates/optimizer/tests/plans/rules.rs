@@ -94,6 +94,10 @@ const OPTIONAL: &[(&str, &str)] = &[
          UNION ALL SELECT day FROM claims WHERE day > 3 AND day < $iteration",
     ),
     (
+        "look-up-carried-rows",
+        "out: SELECT day FROM claims JOIN cases USING (claim_id) WHERE day = $iteration AND is_open",
+    ),
+    (
         "push-down-top-k",
         "totals: SELECT policy_id, max(day + $iteration) AS total FROM claims GROUP BY 1\n\
          out: SELECT claim_id, total FROM claims JOIN totals USING (policy_id) \
@@ -130,10 +134,12 @@ fn explain(query: &str, sizing: Sizing) -> String {
         _ if query.contains(" bar") => "bar: {start: 'SELECT 0 AS region, 5 AS cutoff'}",
         _ => "",
     };
+    let cases = "carry: {cases: {key: [claim_id], start: 'SELECT claim_id, true AS is_open FROM claims'}}\n";
+    let carry = if query.contains(" cases") { cases } else { "" };
     let steps = query.replace('\n', "\n  ");
     let workflow = format!(
         "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
-         state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
+         {carry}state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
     );
     let plan = plan(compile(&workflow, 10_000_000), sizing);
     if query == SKIPPING { format!("{plan:#}") } else { plan.to_string() }

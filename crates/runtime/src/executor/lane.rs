@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    Executor, carried,
+    Executor, carried_files,
     fetch::{Answered, Asking},
     inlet::Rows,
     outbox::StepOutbox,
@@ -313,7 +313,7 @@ impl Intake {
                 (Box::new(taken.rows.into_iter().map(|data| data.rows.decode())), taken.is_last)
             }
             Self::Checkpoint(table, files) => match files.pop() {
-                Some(file) => (carried::read_saved(executor, *table, file).await?, false),
+                Some(file) => (carried_files::read_saved(executor, *table, file).await?, false),
                 None => (Box::new(std::iter::empty()), true),
             },
         })

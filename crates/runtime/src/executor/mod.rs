@@ -25,6 +25,7 @@ mod allowance;
 mod arrange;
 mod bundles;
 mod carried;
+mod carried_files;
 mod condense;
 mod departure;
 mod effort;
@@ -169,8 +170,7 @@ pub struct Executor {
     pub(crate) account: Arc<Account>,
     sandboxes: Arc<baton_sandbox::Supervisor>,
     ahead: ReadAhead,
-    /// In a run that is short of memory, versions take turns at saving their carried rows.
-    saving: tokio::sync::Mutex<()>,
+    saving: carried_files::Saver,
     over: CancellationToken,
 }
 
@@ -257,7 +257,7 @@ impl Executor {
             sandboxes: allowance::sandbox_supervisor(host, memory, &start),
             ahead: ReadAhead::default(),
             copies: start.copies.iter().map(|name| name.map(saved_copy)).collect(),
-            saving: tokio::sync::Mutex::default(),
+            saving: carried_files::Saver::new(&start),
             over: CancellationToken::new(),
             executors: executors.clone(),
             host: host.clone(),

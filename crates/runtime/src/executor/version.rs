@@ -10,11 +10,11 @@ use baton_columns::{Batch, Iteration, ipc};
 use baton_host::in_place;
 use baton_operators::Part;
 use baton_plan::{EdgeId, EvalError, Role, Scope, Source, StageId, TableId, Target};
-use baton_protocol::{BEFORE_LOOP, Digest, Version, grid::Way};
+use baton_protocol::{BEFORE_LOOP, Digest, Version, grid::Way, saving::Saving};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Executor, ahead::Begun, carried, feedback, fetch, fill::Built, stage};
+use super::{Executor, ahead::Begun, carried, carried_files, feedback, fetch, fill::Built, stage};
 use crate::{
     memory::Keeping,
     message::{Fault, Open, RetryableFailure, Supply, Work},
@@ -25,6 +25,7 @@ pub(super) struct Opened {
     pub executor: Arc<Executor>,
     pub version: Version,
     pub last: bool,
+    pub saving: Saving,
     pub digest: Digest,
     pub encoded_state: Vec<Bytes>,
     pub state: Vec<RecordBatch>,
@@ -41,7 +42,7 @@ pub(super) struct Opened {
 /// An `Open` has come round the back edge.
 pub(super) fn open(
     executor: &Arc<Executor>,
-    Open { version, last, state: encoded_state, work }: Open,
+    Open { version, last, saving, state: encoded_state, work }: Open,
 ) -> Result<(), Fault> {
     if work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
         return Err(Fault::RetryableFailure(RetryableFailure::OtherPlan));
@@ -58,6 +59,7 @@ pub(super) fn open(
         resident_bytes: 0.into(),
         version,
         last,
+        saving,
         encoded_state,
         state,
         work,
@@ -131,7 +133,7 @@ impl Opened {
             executor.memory.cache.end_preparation();
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
-            let checkpoint = carried::save(self, carried).await?;
+            let checkpoint = carried_files::save(self, carried).await?;
             executor.busy_time.end_version();
             executor.send_checkpoint(version, checkpoint);
         }

@@ -150,6 +150,9 @@ pub struct Open {
     pub version: Version,
     /// Whether it is the run's last.
     pub last: bool,
+    /// What becomes of its carried rows.
+    #[serde(default)]
+    pub saving: baton_protocol::saving::Saving,
     /// Each state table, as an Arrow IPC stream.
     pub state: Vec<Bytes>,
     /// What this worker does in it.
