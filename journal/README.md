@@ -192,3 +192,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [other-peoples-workflows](other-peoples-workflows.md): 38 workflows by another hand found a plan that differed between workers, and seven slow wordings.
 - [aimed-queries](aimed-queries.md): Two independent checks with hand-written queries found wrong answers in intervals, time zones, row comparisons, decimals and ignored syntax.
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
+- [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.

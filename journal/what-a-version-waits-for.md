@@ -9,3 +9,32 @@ On 50 machines a calm `logistic` kept its threads busy for 34 to 38% of its loop
 3. the markers' own round is slow, and then neither helps.
 
 One host cannot answer this, as it lacks the machines' hosts and their network. The smallest fleet that can has enough machines for one to be slow at any time, and enough workers for the grid: 16 machines of 8 cores.
+
+## The record
+
+Each worker now keeps, for its 32 newest versions, when the `Open` came, when the `Checkpoint` left, and how busy its threads were (`meter/timeline.rs`). `explain` shows that, and `bench/fleet --timeline` collects it.
+Nothing is sent for it until someone asks. The clocks are the workers' own, so an `Open` counts as late by what it took beyond the quickest one to that worker. The catalog keeps no timelines: 400 workers' would take 400 kB for each run.
+
+The fleet had 3.2 billion synthetic claims, the embedded catalog, and commit 9d262430. Its hosts took from 5 to 69% of the time for which the machines wanted their cores, 21% at the median and then 30%. Round trips took at least 2 ms.
+Each row is one run, the cold one and then the warm one, and all runs of a workflow had one digest. `bench/timeline.py` plays the designs on the record. It takes time to be in proportion to rows, and moves to be free, so its last four columns are bounds. All are means, in ms.
+
+| workers | workflow | an iteration | busiest worker | mean worker | last `Open` late by | shares follow the last ten iterations | 25% of rows have second holders | 50% | all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 of 8 threads | `logistic` | 244; 222 | 214; 194 | 141; 138 | 3; 5 | 163; 157 | 161; 146 | 136; 135 | 136; 135 |
+| | `calibrate` | 141; 105 | 95; 72 | 44; 34 | 15; 14 | 58; 43 | 71; 54 | 48; 36 | 37; 30 |
+| | `rings` | 1,930 | 1,058 | 476 | 18 | 651 | 793 | 547 | 428 |
+| 128 of one | `logistic` | 266; 290 | 239; 261 | 140; 152 | 24; 23 | 203; 234 | 179; 195 | 137; 145 | 135; 144 |
+| | `calibrate` | 91; 81 | 96; 86 | 35; 27 | 33; 34 | 83; 62 | 72; 64 | 48; 43 | 27; 24 |
+| | `rings` | 1,428 | 715 | 447 | 76 | 647 | 536 | 431 | 431 |
+
+`calibrate` has three versions in flight, so an iteration can take less than its busiest worker.
+
+## What it says
+
+- **The markers' round is not the cost.** `logistic` has one version in flight, and all that is not its busiest worker is 28 ms, or 10 to 13%. The median `Open` is at most 4 ms late. The last is late because its worker has no core just then.
+- **With eight threads a worker, most of the slowness stays.** Shares that follow speed would take `logistic`'s busiest worker to 0.76 to 0.81, and second holders to 0.64 to 0.70. The best fixed shares do about as well as trailing ones (170 and 159 ms), so there is no gain in moving often.
+- **With one thread a worker, it wanders.** A host takes single cores for a moment, which eight threads on one queue even out and eight processes do not. Moving rows gives only 0.85 to 0.90, and second holders for half of the rows 0.56.
+- **Half of the rows is enough** for `logistic` in both shapes. A quarter gives about half of the gain with one thread a worker.
+- **`rings` waits for its exchange.** Half of an iteration is not even its busiest worker's time.
+
+So moving rows alone does not do as well, and work has to move within a version. Since workers of one machine differ as much as machines do, a holder on the same machine would get much of the gain, though not that for a death.
