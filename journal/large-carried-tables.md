@@ -38,7 +38,8 @@ Whatever waits for a saved version needed an answer:
 
 An update may not write where its own version's other stages, or an unfinished checkpoint, still read. Chunks that are copied on write do not help, as a few random keys hit them all. An undo log would burden every reader.
 Instead **two copies take turns**: an update is written into the columns of the version before last, after the rows that the last update wrote. It takes those only if it holds the last reference to them, so the
-compiler's rule of ownership is the proof that nobody sees it, and otherwise it copies. A rollback reads the checkpoint's files, and never these columns. Appended rows go the same way. Texts and deletions still copy the shard.
+compiler's rule of ownership is the proof that nobody sees it, and otherwise it copies. A rollback reads the checkpoint's files, and never these columns. Appended rows go the same way, and so do the codes or views of texts.
+A deletion still copies the shard, but keeps its index, behind a list of the rows that are left.
 
 An update that has the table's keys in their order, as one computed from the table has, replaces its columns and looks up nothing. A join of rows that are in the table's order keeps no positions, and gives slices.
 
@@ -58,6 +59,23 @@ The new binary's readers and allocator were built with less optimization than th
 
 Rows that are sorted by a join's key now take one look-up for each run, which halved the join of `contagion`, from 6.0 to 2.7 s of busy time. The cost model had priced a prepared row's look-up in a carried table as a
 probe, and so had `upcoding` index its claims instead. Priced as a gather, that loop's threads are busy for 13 s and not 28, and it takes 95 bytes a claim and not 151.
+
+## A second round of wordings
+
+Four more were then written, and three fell off a cliff. These are single runs of two binaries that were built alike.
+
+| wording | cause | before | after |
+| --- | --- | --- | --- |
+| A stream's rows are looked up by a key of two columns, named in the other order | The index had another name, so 7 million rows were hashed in each version. The rule now orders a join's keys, and tests further ones afterwards. | 47.5 s | 14.0 s |
+| The same in the key's order, with a column of texts | Texts were copied, and a run with a stream took a snapshot every 16 versions. A large table now waits up to 256. | 18.6 s | 15.8 s |
+| `casework` with a status in words | Texts were copied. | 4.1 s | 3.2 s |
+| Some of 10 million rows are deleted in each iteration | The index was built anew. What is left is 3.7 ns a row for the copy. | 6.5 s | 5.1 s |
+| The table has all that the loop needs, and its update passes two columns on | They were taken to be unique, so the first plan was bad, and they were copied and hashed in each version. A column that an update leaves as it was now stays, and is fixed. | 16.6 s, 197 bytes a claim | 12.7 s, 98 |
+
+## Not built: only the rows whose keys have changed
+
+Near its end, a loop such as `labels` or `rings` changes few keys, and still reads every link. To do only those rows takes an index from each key to its links, aggregates that can take a row back or be computed again
+for some groups, and exchanges that carry differences. Reusing whole batches whose inputs are unchanged would be simple, but a thousand changed keys in random places touch every batch.
 
 ## Wrong guesses
 

@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use baton_columns::{Batch, Column, Int, Kernels, Selection, simd, with_ints};
+use baton_columns::{Batch, Column, Kernels, Selection, simd};
 use baton_plan::{CarriedTable, EvalError, Expr, has_floats};
 use baton_types::{Style, formatter};
 
 use crate::{
     Part, Result,
-    join::Index,
+    join::{Index, Keys},
     keys::{Id, KeyTable, MISSING},
     part::IndexName,
 };
 
 /// Patching a row costs as much as copying so many.
 const ROWS_PER_PATCHED: usize = 8;
+/// A column that an update changes mostly shows that within so many rows.
+const SAMPLE_ROWS: usize = 64;
 
 /// The table before the first iteration. A NULL key, or one that repeats, is an error.
 pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
@@ -37,8 +39,13 @@ pub fn delete(table: &CarriedTable, old: &Part, keys: &Part) -> Result<Option<(P
     }
     let (index, keys) = (index(table, old)?, keys.whole());
     let is_deleted = marked(&index.keys.find(keys.columns(), keys.rows(), false)?, old.rows());
-    let part = |rows: &BooleanBuffer| Part::new(table.schema.clone(), vec![index.rows.filter(rows).materialise()]);
-    Ok(is_deleted.has_true().then(|| (part(&!&is_deleted), part(&is_deleted))))
+    if !is_deleted.has_true() {
+        return Ok(None);
+    }
+    let is_kept = !&is_deleted;
+    let [kept, deleted] = [&is_kept, &is_deleted].map(|rows| index.rows.filter(rows).materialise());
+    let kept = indexed(table, kept, index.keys.among(&is_kept), None)?;
+    Ok(Some((kept, Part::new(table.schema.clone(), vec![deleted]))))
 }
 
 /// Which of so many `rows` are among the `places`.
@@ -125,10 +132,12 @@ fn apply(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
         Some(rows) => (rows, None),
         None => overwritten(table, &index, &update.whole())?,
     };
-    if rows.rows() == old.rows() {
-        rows.project(&table.key).columns().iter().for_each(Column::fix);
-    }
-    let keys = index.keys.extended(&rows.project(&table.key), Kernels::configured())?;
+    indexed(table, rows, Some(index.keys.clone()), earlier)
+}
+
+/// A part of these `rows`. It inherits the `keys` of the first of them, unless a whole new index is better.
+fn indexed(table: &CarriedTable, rows: Batch, keys: Option<Arc<Keys>>, earlier: Option<Earlier>) -> Result<Part> {
+    let keys = keys.map_or(Ok(None), |keys| keys.extended(&rows.project(&table.key), Kernels::configured()))?;
     let part = Part::new(table.schema.clone(), vec![rows]);
     if let Some(keys) = keys {
         *part.index(index_name(table), |rows| Ok(Index::with_keys(rows, keys)))?.earlier.lock() = earlier;
@@ -138,24 +147,26 @@ fn apply(table: &CarriedTable, old: &Part, update: &Part) -> Result<Part> {
 
 /// The new rows, if the `update` has the `old` keys in their order, as one that is computed from the table has. No key is then looked up.
 fn rewritten(table: &CarriedTable, old: &Batch, update: &[Batch]) -> Option<Batch> {
-    let is_stretch = |new: &Column, old: &Column, start: usize| {
-        let Some((ints, old)) = new.ints().zip(old.ints()).filter(|_| new.nulls().is_none()) else { return false };
-        let old = old.slice(start, ints.len());
-        with_ints!(ints, |new| with_ints!(old, |old| {
-            new.iter().zip(old).fold(true, |all, (new, old)| all & (new.wide() == old.wide()))
-        }))
+    let is_same = |at: usize| {
+        let mut end = 0;
+        update.iter().all(|batch| {
+            end += batch.rows();
+            batch.column(at).is_stored_as(&old.column(at).slice(end - batch.rows(), batch.rows()))
+        })
     };
-    let (mut end, rows) = (0, update.iter().map(Batch::rows).sum::<usize>());
-    let is_next = |batch: &Batch| {
-        end += batch.rows();
-        table.key.iter().all(|&at| is_stretch(batch.column(at), old.column(at), end - batch.rows()))
-    };
-    let column = |(at, old): (usize, &Column)| match table.key.contains(&at) {
-        true => old.clone(),
+    let column = |(at, old): (usize, &Column)| match table.key.contains(&at) || is_same(at) {
+        true => unchanged(old),
         false => Column::concat(&Vec::from_iter(update.iter().map(|batch| batch.column(at).clone()))),
     };
-    (rows > 0 && rows == old.rows() && update.iter().all(is_next))
+    let rows = update.iter().map(Batch::rows).sum::<usize>();
+    (rows > 0 && rows == old.rows() && table.key.iter().all(|&at| is_same(at)))
         .then(|| Batch::new(old.columns().iter().enumerate().map(column).collect(), rows))
+}
+
+/// What has stayed through one update is likely to stay.
+fn unchanged(column: &Column) -> Column {
+    column.fix();
+    column.clone()
 }
 
 /// The rows that an update was applied to, and the places that it wrote.
@@ -184,9 +195,15 @@ fn overwritten(table: &CarriedTable, index: &Index, update: &Batch) -> Result<(B
     let (mut spare, appended) = (spare.into_iter(), Vec::from_iter(known as Id..rows as Id));
     let column = |(at, (old, new)): (usize, (&Column, &Column))| {
         let earlier = spare.next().map(|column| (column, &stale[..]));
+        let is_same =
+            |rows: usize| old.take(&Selection::new(places[..rows].to_vec())).is_stored_as(&new.slice(0, rows));
         // Two floats can be one key, and still differ.
         match table.key.contains(&at) && !has_floats(old.data_type()) {
+            true if rows == known => unchanged(old),
             true => old.overwritten(rows, &appended, &new.take(&added), earlier),
+            false if rows == known && rows > 0 && is_same(places.len().min(SAMPLE_ROWS)) && is_same(places.len()) => {
+                unchanged(old)
+            }
             false => old.overwritten(rows, &places, new, earlier),
         }
     };

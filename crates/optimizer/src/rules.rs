@@ -103,7 +103,7 @@ pub(crate) const RULES: &[Rule] = {
         // The rules above add nodes for each reader separately, and some of those are equal.
         rule("merge-new-nodes", Enabled, Graph(merge::merge_equal_nodes)),
         // It undoes some of push-down, where sizes show that this pays.
-        rule("look-up-carried-rows", Enabled, Sized(carried_filters::look_up_carried_rows)),
+        rule("look-up-carried-rows", Enabled, Sized(carried_joins::look_up_carried_rows)),
         // Before range buckets, as it looks for whole windows, and leaves them far fewer rows.
         rule("push-down-top-k", Enabled, Sized(top_k_pushdown::push_down_top_k)),
         // Last for the graph, because no other rule understands the many nodes that it makes of one window.

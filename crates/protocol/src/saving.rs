@@ -11,12 +11,14 @@ use crate::Version;
 
 /// The loop runs for so many times as long as a snapshot takes, before one is ordered.
 const LOOP_TIMES: u32 = 10;
-/// Where saving cannot be put off, the tables are saved whole at least this often, so that the changes before can be removed.
-const LONGEST_SNAPSHOT_PERIOD: u64 = 16;
+/// Small tables are saved whole at least this often, so that the changes before can be removed.
+const SMALL_SNAPSHOT_PERIOD: u64 = 16;
 /// They are saved whole sooner if that adds no more than this part to what is written.
 const SNAPSHOT_COST_DIVISOR: u64 = 4;
 /// However few rows change, a restore should not read the files of more versions.
 const MOST_VERSIONS_OF_CHANGES: u64 = 256;
+/// Saving a row costs as much as the loop spends on a few. So changes are cheap if they are one in so many.
+const ROWS_PER_CHEAP_CHANGE: u64 = 16;
 
 /// What an `Open` says about its version's carried rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +70,12 @@ impl Arrears {
 
     /// What to save of a version that has made these `changes`, and left these `tables`. Versions must come in order.
     pub fn share(&mut self, version: Version, order: Saving, tables: Size, changes: Size) -> Share {
-        let are_many = !changes.is_small && changes.rows * LONGEST_SNAPSHOT_PERIOD > tables.rows;
+        let are_many = !changes.is_small && changes.rows * ROWS_PER_CHEAP_CHANGE > tables.rows;
         let share = match order {
             Saving::IfCheap if !tables.is_small && (self.is_behind || are_many) => Share::Nothing,
             Saving::IfCheap if !tables.is_small => Share::Changes,
             Saving::Snapshot => Share::Snapshot,
-            _ if self.is_behind || is_snapshot(version, tables.rows, changes.rows) => Share::Snapshot,
+            _ if self.is_behind || is_snapshot(version, tables, changes.rows) => Share::Snapshot,
             _ => Share::Changes,
         };
         *self = match share {
@@ -97,9 +99,10 @@ impl Arrears {
 /// A restore reads the last snapshot and all changes since, so tables that change much get snapshots often. A snapshot
 /// replaces earlier files only if every worker takes it in the same version. Workers decide alone, but their periods are
 /// powers of two, so they all meet at the longest of them.
-fn is_snapshot(version: Version, rows: u64, changed: u64) -> bool {
+fn is_snapshot(version: Version, Size { rows, is_small }: Size, changed: u64) -> bool {
+    let longest = if is_small { SMALL_SNAPSHOT_PERIOD } else { MOST_VERSIONS_OF_CHANGES };
     let period = (SNAPSHOT_COST_DIVISOR * rows.saturating_sub(changed)).div_ceil(changed.max(1));
-    (version - 1).is_multiple_of(period.min(LONGEST_SNAPSHOT_PERIOD).next_power_of_two())
+    (version - 1).is_multiple_of(period.min(longest).next_power_of_two())
 }
 
 /// What Loop End knows of a version that it is about to open, beside its ledger.
@@ -203,7 +206,9 @@ mod tests {
 
     #[test]
     fn snapshots_are_as_frequent_as_they_are_cheap() {
-        let snapshots = |changed| Vec::from_iter((1..=20).filter(|&version| is_snapshot(version, 1000, changed)));
+        let tables = Size { rows: 1000, is_small: true };
+        let snapshots = |changed| Vec::from_iter((1..=20).filter(|&version| is_snapshot(version, tables, changed)));
+        assert_eq!([10, 40_000].map(|changed| run(changed, false, true).0), [vec![1, 257], vec![1, 129, 257]]);
         assert_eq!((snapshots(0), snapshots(200), snapshots(500)), (vec![1, 17], vec![1, 17], vec![1, 5, 9, 13, 17]));
         assert_eq!((snapshots(900).len(), snapshots(1000).len()), (20, 20));
     }

@@ -14,6 +14,7 @@ mod ints;
 mod look_up;
 mod operand;
 mod overwrite;
+mod overwrite_texts;
 mod program;
 mod scrub;
 mod selection;

@@ -151,3 +151,27 @@ fn rows_survive_being_packed_and_taken() {
         }
     });
 }
+
+#[test]
+fn rows_are_overwritten_whether_or_not_the_column_before_is_reused() {
+    for_each_type(|random, data_type| {
+        let (mut column, array) = random.column(data_type, 300);
+        let (mut want, mut earlier, mut readers) = (show_array(&array), None::<(Column, Vec<u32>)>, Vec::new());
+        for _ in 0..6 {
+            let (rows, gap) = (want.len() + random.pick(&[0, 0, 3]), random.pick(&[2, 30, 30, 1000]));
+            let places =
+                Vec::from_iter((0..rows as u32).filter(|&at| at as usize >= want.len() || random.below(gap) == 0));
+            let (new, array) = random.column(data_type, places.len());
+            let (spare, stale) = earlier.take().unzip();
+            let next = column.overwritten(rows, &places, &new, spare.zip(stale.as_deref()));
+            readers.extend((random.below(4) == 0).then(|| (column.slice(1, 200), want[1..201].to_vec())));
+            let before = want.clone();
+            want.resize(rows, String::new());
+            places.iter().zip(show_array(&array)).for_each(|(&place, value)| want[place as usize] = value);
+            assert_eq!(show(&next), want);
+            assert!(rows > before.len() || !next.is_stored_as(&column) || want == before);
+            earlier = Some((std::mem::replace(&mut column, next), places));
+        }
+        readers.into_iter().for_each(|(column, then)| assert_eq!(show(&column), then));
+    });
+}

@@ -183,7 +183,20 @@ fn present_rows(pieces: &[&Lineage]) -> Option<BooleanBuffer> {
 
 /// For each bit that is set, how many are set before it. [`MISSING`] for the others.
 pub(crate) fn ranks(bits: &BooleanBuffer) -> Vec<Id> {
-    let mut ranks = vec![MISSING; bits.len()];
-    bits.set_indices().zip(0..).for_each(|(at, rank)| ranks[at] = rank);
+    let (mut ranks, mut before) = (Vec::with_capacity(bits.len() + 64), 0);
+    simd::vectorised(
+        #[inline(always)]
+        |_| {
+            for word in bits.bit_chunks().iter_padded() {
+                let rank = |bit: u32| before + (word & ((1 << bit) - 1)).count_ones();
+                match word {
+                    u64::MAX => ranks.extend(before..before + 64),
+                    _ => ranks.extend((0..64).map(|bit| if word >> bit & 1 == 1 { rank(bit) } else { MISSING })),
+                }
+                before += word.count_ones();
+            }
+        },
+    );
+    ranks.truncate(bits.len());
     ranks
 }

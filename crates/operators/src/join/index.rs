@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use arrow::buffer::BooleanBuffer;
 use baton_columns::{Batch, Column, Kernels, Selection, is_stored_as_ints, simd};
 use parking_lot::Mutex;
 
@@ -273,6 +274,21 @@ impl Keys {
             }
             _ => Ok(None),
         }
+    }
+
+    /// The unique keys of the first rows that are kept: those that [`Self::extended`] has not added. Nothing is hashed. `None` if so
+    /// few are left that a whole new index is better.
+    pub fn among(self: &Arc<Self>, is_kept: &BooleanBuffer) -> Option<Arc<Self>> {
+        if let Self::Extended(earlier, _) = &**self {
+            return earlier.among(&is_kept.slice(0, earlier.count()));
+        }
+        let (all, count, rows) = (Self::all(self), simd::count_set(is_kept), super::ranks(is_kept));
+        let present = || match &**self {
+            Self::Some(_, present, _) => simd::map(present, |row| rows.get(row as usize).copied().unwrap_or(MISSING)),
+            _ => rows.clone(),
+        };
+        (self.is_unique() && count * KEYS_PER_ADDED > all.count())
+            .then(|| Arc::new(Self::Some(all.clone(), present(), count)))
     }
 
     /// The rows that have the key with this id.

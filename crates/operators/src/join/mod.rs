@@ -27,7 +27,7 @@ use baton_plan::{Expr, ExprKind, JoinKind, Pipe, Role, Scope, Table, has_floats}
 use self::{blocks::BlockJoin, fixed::FixedJoinSpec, pairs::Pairs};
 pub(crate) use self::{
     fixed::ranks,
-    index::{Found, Index},
+    index::{Found, Index, Keys},
     packed::PackedRows,
 };
 use crate::{

@@ -91,7 +91,7 @@ fn a_repeated_or_null_key_is_an_error() {
 }
 
 #[test]
-fn a_table_that_grows_finds_every_key_again() {
+fn a_table_that_grows_and_shrinks_finds_every_key_again() {
     for_seeds(12, |random| {
         let (table, mut model) =
             (described(&[const { DataType::Int64 }; 3], random.random_range(1..3)), BTreeMap::new());
@@ -99,6 +99,14 @@ fn a_table_that_grows_finds_every_key_again() {
         for version in 0..25 {
             let rows = if version == 0 { 2000 } else { random.random_range(0..400) };
             let keys: BTreeSet<i64> = (0..rows).map(|_| random.random_range(0..6000) * gap).collect();
+            if let Some(old) = part.as_ref().filter(|_| random.random_bool(0.5)) {
+                let doomed = Vec::from_iter((0..300).map(|_| random.random_range(0..6000) * gap));
+                model.retain(|key, _| !doomed.contains(key));
+                let mut doomed = Table::of_ints(doomed.into_iter().map(|key| [key, key % 7]));
+                doomed.types.truncate(table.key.len());
+                doomed.rows.iter_mut().for_each(|row| row.truncate(table.key.len()));
+                part = carried::delete(&table, old, &doomed.part(random)).unwrap().map(|(kept, _)| kept).or(part);
+            }
             model.extend(keys.iter().map(|&key| (key, version)));
             let update = Table::of_ints(keys.iter().map(|&key| [key, key % 7, version])).part(random);
             let new =

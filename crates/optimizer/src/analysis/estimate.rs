@@ -223,6 +223,12 @@ fn distinct(graph: &Graph, domains: &Domains, all: &[Estimate], (node, column): 
             counts().fold(counts().sum::<f64>().min(guess), f64::max)
         }
         Relation::Aggregate(_, aggregation) if column >= aggregation.keys.len() => rows,
+        Relation::Carried(carried)
+            if !graph.carried[*carried].key.contains(&column) && super::is_kept(graph, *carried, column) =>
+        {
+            let start = graph.carried[*carried].start;
+            all[start].values(&graph.column(start, column))
+        }
         Relation::Carried(carried) if !graph.carried[*carried].key.contains(&column) => graph.carried[*carried]
             .update
             .and_then(|update| copied_categories(graph, domains, update, column))

@@ -1,6 +1,6 @@
 //! Finds the aggregates, joins and exchanges whose keys are the same in every version.
 //!
-//! The columns of a prepared table are fixed, and the keys of a carried table usually are. They stay fixed through
+//! The columns of a prepared table are fixed, and so are usually the keys of a carried table and what its update passes on. They stay fixed through
 //! filters and on the probing side of joins. An aggregate with fixed keys gives fixed keys again, and an exchange passes
 //! them on, so the property can hold all the way round the loop.
 
@@ -11,6 +11,7 @@ use baton_plan::{
 };
 
 use super::{Marked, joined, passed_on};
+use crate::analysis::is_kept;
 
 /// Numbering keys costs somewhat more than one iteration without the numbers.
 const LEAST_ITERATIONS: u64 = 3;
@@ -55,7 +56,12 @@ impl Finder<'_> {
     fn of_table(&self, id: TableId) -> Marked {
         let table = &self.plan.tables[id];
         match table.role {
-            Role::Carried(carried) => self.plan.graph.carried[carried].key.iter().copied().collect(),
+            Role::Carried(carried) => {
+                let graph = &self.plan.graph;
+                let stays =
+                    |column: &usize| graph.carried[carried].key.contains(column) || is_kept(graph, carried, *column);
+                (0..table.schema.fields().len()).filter(stays).collect()
+            }
             _ if table.scope == Scope::Once => (0..table.schema.fields().len()).collect(),
             _ => self.of_target(Target::Table(id)),
         }

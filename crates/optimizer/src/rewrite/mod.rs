@@ -4,7 +4,7 @@
 //! never changes its outcome. [`errors`] says what a rewrite must preserve.
 
 mod builder;
-pub(crate) mod carried_filters;
+pub(crate) mod carried_joins;
 pub(crate) mod cheap_tests;
 pub(crate) mod comma_joins;
 pub(crate) mod constant_keys;
