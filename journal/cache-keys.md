@@ -63,7 +63,7 @@ way is taken, and not the rows.
 | cache | lives for | key | verdict |
 | --- | --- | --- | --- |
 | prepared tables (`runtime/src/memory/cache/key.rs`) | the process; the disk, for one build of the program | fingerprint, and the shard and shard count, or the worker group, and the epoch and table that built it. For a split: the same with the input's [lineage](caches-by-file.md) in place of its contents, and the split's own contents in the columns that the table depends on | **fixed**, in the fingerprint and in the split |
-| columns of inputs (the same file) | the same | the input's lineage; the split's files with their contents, partitions, deleted rows and kept row groups; the column's position, name, type and [own bytes](pins-by-column.md); whether it was compared with its statistics | exact |
+| columns of inputs (the same file) | the process; the disk, for one edition and revision of the readers ([why](stalled-reads.md#columns-outlive-an-upgrade)) | the input's lineage; the split's files with their contents, partitions, deleted rows and kept row groups; the column's position, name, type and [own bytes](pins-by-column.md); whether it was compared with its statistics | exact |
 | fetched matches (`runtime/src/memory/cache/matches.rs`) | the process | the fingerprints of the table's rows, of its key and of each column; the digest of a batch's keys | exact |
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |

@@ -108,7 +108,7 @@ def test_large_row_groups_and_csv_files_take_few_requests(s3, proxy, cluster, tm
 
 
 @pytest.mark.parametrize("group_rows", [50_000, 1_500_000], ids=["small row groups", "one row group"])
-def test_only_the_columns_that_are_read_are_fetched_and_only_once(group_rows, s3, proxy, cluster, tmp_path):
+def test_only_the_columns_that_are_read_are_fetched_and_only_once(group_rows, s3, proxy, tmp_path):
     chance, rows = random.Random(1), 1_500_000
     columns = {
         name: pa.Array.from_buffers(pa.int64(), rows, [None, pa.py_buffer(chance.randbytes(8 * rows))])
@@ -124,10 +124,33 @@ def test_only_the_columns_that_are_read_are_fetched_and_only_once(group_rows, s3
         sinks: {sums: {from: sums}}""")
     bucket = s3.new_bucket()
     s3.upload(tmp_path / "data", bucket, "data")
-    cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
-    cluster.run(workflow, tmp_path / "data", tmp_path / "want")
+    with Cluster(tmp_path / "cluster", 3, BATON_S3_HEDGES="0", **NO_COPIES, **proxy.environment) as cluster:
+        cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
+        cluster.run(workflow, tmp_path / "data", tmp_path / "want")
     oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
     assert 16 * rows <= sum(request[3] for request in proxy.log) < 1.05 * 16 * rows
+
+
+def test_a_late_read_is_sent_again_before_it_times_out(s3, proxy, tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"id": [1, 2, 3]}), data / "t.parquet")
+    s3.upload(data, bucket := s3.new_bucket(), "data")
+    (workflow := tmp_path / "w.yaml").write_text(
+        "{inputs: {t: t.parquet}, steps: {s: SELECT sum(id) AS ids FROM t}, sinks: {s: {from: s}}}"
+    )
+    first, has_second, was_overtaken = threading.Lock(), threading.Event(), []
+
+    def hold_the_first_read(method, path):
+        if method == "GET" and path.endswith("t.parquet"):
+            if first.acquire(blocking=False):
+                was_overtaken.append(has_second.wait(9))  # A read times out after 10 s.
+            has_second.set()
+
+    proxy.fault = hold_the_first_read
+    with Cluster(tmp_path / "cluster", 2, BATON_S3_HEDGES="100", **NO_COPIES, **proxy.environment) as cluster:
+        cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
+    assert was_overtaken == [True]
+    assert pq.read_table(tmp_path / "got/sinks/s")["ids"].to_pylist() == [6]
 
 
 class StalledRun:

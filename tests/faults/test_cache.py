@@ -9,7 +9,7 @@ import threading
 import pytest
 
 import oracle
-from harness import find, wait_for
+from harness import BATON, find, wait_for
 from harness.data import write_data
 from harness.s3 import Proxy
 
@@ -210,6 +210,21 @@ def test_a_changed_file_is_not_answered_from_the_cache(data, tmp_path):
         assert runs.run(OTHER) == (3 * SALES, 0, 0)
 
 
+def test_columns_outlive_an_upgrade(data, tmp_path):
+    program = bytearray(BATON.read_bytes())
+    program[re.search(rb"\x04\0\0\0.\0\0\0\x03\0\0\0GNU\0", program).end()] ^= 1
+    (other_build := tmp_path / "baton").write_bytes(program)
+    other_build.chmod(0o755)
+    with Fleet(tmp_path, 2, members=1, **SMALL_SPLITS) as fleet:
+        runs = Runs(fleet, data)
+        runs.run(STAYING)
+        with runs.restart():
+            for worker in fleet.workers:
+                worker.binary = other_build
+        source, disk, memory = runs.run(STAYING)
+        assert source == 0 < disk and disk + memory >= STAYING_VALUES
+
+
 def rot(files):
     damage(files, random.Random(1))
 
@@ -229,8 +244,9 @@ def swap(files):
 
 
 def from_another_build(files):
-    for folder in {file.parent.parent for file in files}:
-        folder.rename(folder.with_name("0" * 32))
+    """One that also reads files in another way."""
+    for number, folder in enumerate({file.parent.parent for file in files}):
+        folder.rename(folder.with_name(f"{'0' * 31}{number:x}"))
 
 
 def test_a_spoilt_cache_is_a_miss_and_costs_one_epoch_at_most(data, tmp_path):
@@ -244,7 +260,7 @@ def test_a_spoilt_cache_is_a_miss_and_costs_one_epoch_at_most(data, tmp_path):
             assert runs.status["epoch"] <= 2
             assert source >= STAYING_VALUES or spoil is rot
             assert (fleet.metric("baton_cache_damaged_files_total") > 0) == (spoil is not from_another_build)
-        assert not [file for file in cache_files(fleet) if "0" * 32 in file.parts]
+        assert not [file for file in cache_files(fleet) if "0" * 31 in file.parent.parent.name]
 
 
 def test_the_cache_keeps_to_its_budget_and_gives_way_on_a_disk_that_fills(data, namespaces, tmp_path):

@@ -72,6 +72,10 @@ pub struct Config {
     #[arg(long, env = "BATON_S3_WINDOW", value_name = "SIZE", help_heading = NODES)]
     #[arg(default_value = "2GiB", value_parser = parse_budget)]
     pub s3_window: u64,
+    /// How many of a hundred reads from a bucket may be sent a second time, when their answers are far later than usual
+    #[arg(long, env = "BATON_S3_HEDGES", value_name = "PERCENT", help_heading = NODES)]
+    #[arg(default_value_t = 5, value_parser = clap::value_parser!(u64).range(..=100))]
+    pub s3_hedges: u64,
     /// No run is accepted while etcd holds more than this, which is at most 4 GiB. Its machines may need five times as
     /// much disk. Give every worker the same size
     #[arg(long, env = "BATON_CATALOG_BYTES", value_name = "SIZE", help_heading = NODES)]

@@ -192,6 +192,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         }
         baton_connectors::watch_mounts();
         baton_connectors::limit_bucket_reads(config::get().s3_window);
+        baton_connectors::limit_second_reads(config::get().s3_hedges);
         baton_sandbox::limit_total(config.memory_bytes);
         let Config { name, machine, address, memory_bytes, .. } = &config;
         let (version, tls) = (env!("CARGO_PKG_VERSION"), credentials.is_some());

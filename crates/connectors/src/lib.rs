@@ -79,8 +79,8 @@ pub use store::{
     copy::{InputCopy, read_pinned},
     folder::{block_bytes, watch_mounts},
     s3::{
-        READ_PATIENCE, ReadDelay, ReadRetries, S3Traffic, bucket_silence, limit_bucket_reads, s3_client, s3_traffic,
-        share_buckets, spare_the_network,
+        READ_PATIENCE, ReadDelay, ReadRetries, S3Traffic, bucket_silence, limit_bucket_reads, limit_second_reads,
+        s3_client, s3_traffic, share_buckets, spare_the_network,
     },
 };
 

@@ -14,9 +14,9 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{Body, Certificate, Client, ClientBuilder, redirect::Policy};
+use reqwest::{Body, Certificate, Client, ClientBuilder, RequestBuilder, redirect::Policy};
 
-use super::{refusal::Refusal, settings::is_true, silence::Silence, window::Window};
+use super::{hedge::Hedger, refusal::Refusal, settings::is_true, silence::Silence, window::Window};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For each byte, and not for the whole answer, so that a slow link is no failure.
@@ -64,12 +64,12 @@ impl HttpConnector for Connector {
         let builder = if self.0.is_some() { builder } else { builder.read_timeout(UPLOAD_TIMEOUT) };
         let client =
             builder.build().map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() });
-        Ok(HttpClient::new(Service(client?, self.0.clone(), self.1.clone())))
+        Ok(HttpClient::new(Service(client?, self.0.clone(), self.1.clone(), Hedger::default())))
     }
 }
 
 #[derive(Debug)]
-struct Service(Client, Option<Arc<Silence>>, Arc<Window>);
+struct Service(Client, Option<Arc<Silence>>, Arc<Window>, Hedger);
 
 #[async_trait]
 impl HttpService for Service {
@@ -78,13 +78,22 @@ impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (parts, body) = request.into_parts();
         let asks_for_listing = parts.uri.query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+        let is_read = self.1.is_some() && parts.method.is_safe() && body.as_bytes().is_some();
         let request = self.0.request(parts.method, parts.uri.to_string()).headers(parts.headers);
         let request = request.body(body.as_bytes().cloned().map_or_else(|| Body::wrap(body), Body::from));
         let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
         let silence = self.1.clone().unwrap_or_default();
         let attempt = silence.attempt().ok_or_else(silent)?;
-        REQUESTS.fetch_add(1, Relaxed);
-        let answer = request.send().await;
+        let send = |request: RequestBuilder| {
+            REQUESTS.fetch_add(1, Relaxed);
+            request.send()
+        };
+        let answer = match is_read {
+            true => {
+                self.3.run(|| send(request.try_clone().expect("its body is no stream")), || !self.2.has_yielded()).await
+            }
+            false => send(request).await,
+        };
         self.2.note(
             answer.as_ref().map_or_else(reqwest::Error::is_timeout, |it| matches!(it.status().as_u16(), 429 | 503)),
         );

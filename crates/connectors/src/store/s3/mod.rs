@@ -3,6 +3,7 @@
 //! The endpoint, region and credentials are the worker's own, from the `AWS_*` variables or its profile. A workflow cannot set them.
 
 mod credentials;
+mod hedge;
 mod http;
 mod object;
 mod pending;
@@ -28,14 +29,15 @@ use parking_lot::Mutex;
 use self::{
     credentials::NoCredentials, object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window,
 };
-pub(crate) use self::{
-    http::client,
-    pending::{Pending, wait},
-};
 pub use self::{
+    hedge::limit_second_reads,
     http::{S3Traffic, s3_traffic},
     retries::{READ_PATIENCE, ReadDelay, ReadRetries},
     window::{limit_bucket_reads, share_buckets, spare_the_network},
+};
+pub(crate) use self::{
+    http::client,
+    pending::{Pending, wait},
 };
 use super::{Entry, Found, Handle, REQUESTS_AT_ONCE, Stat, Store, may_be_a_log};
 use crate::{

@@ -155,6 +155,11 @@ impl Window {
         permit
     }
 
+    /// Whether the store has lately said that it is overloaded.
+    pub fn has_yielded(&self) -> bool {
+        self.state.borrow().yielded_bytes > 0
+    }
+
     /// Notes how an attempt has ended.
     pub fn note(&self, is_overloaded: bool) {
         self.state.send_modify(|State { yielded_bytes, .. }| match is_overloaded {

@@ -15,13 +15,15 @@ use std::{
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use baton_columns::Batch;
 use baton_host::{Host, is_stall};
-use baton_protocol::{checkpoint::RunKey, codec};
+use baton_protocol::{checkpoint::RunKey, codec, edition::EDITION};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{CacheMetrics, Key, format, of_fingerprint};
 
 const FOLDER: &str = "cache";
+/// Cached columns outlive an upgrade. Raise this if a reader now gives other values or errors for a file, within an edition.
+const READERS_REVISION: u128 = 1;
 /// No file counts as less, which bounds their number.
 const LEAST_FILE_BYTES: u64 = 64 << 10;
 /// A file is in memory whole while it is written or read, so it may have at most this part of the worker's.
@@ -92,7 +94,7 @@ impl Files {
 
     /// A column's batches in their wire form, if the file is sound. This belongs on a compute thread.
     pub fn check(&self, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
-        let batches = format::check(self.host.runtime.build_id(), key, file);
+        let batches = format::check(self.maker(key), key, file);
         if batches.is_none() {
             self.reject(key);
         }
@@ -101,7 +103,7 @@ impl Files {
 
     /// Likewise a table's batches, decoded.
     pub fn decode(&self, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
-        let batches = format::decode(self.host.runtime.build_id(), key, file);
+        let batches = format::decode(self.maker(key), key, file);
         match &batches {
             None => self.reject(key),
             Some(_) => drop(self.restored_bytes.fetch_add(file.len() as u64, Relaxed)),
@@ -153,7 +155,7 @@ impl Files {
         CacheMetrics { disk_bytes: self.bytes(), restored_bytes, damaged_files, ..CacheMetrics::default() }
     }
 
-    /// Finds the files that earlier processes have left. Those of another build are garbage.
+    /// Finds the files that earlier processes have left. Those of another [maker](Self::maker) are garbage.
     pub(super) async fn list(&self) -> io::Result<()> {
         for path in self.host.disk.list(FOLDER).await? {
             match parse(&path).filter(|(key, file)| self.path(*key, file) == path) {
@@ -165,8 +167,8 @@ impl Files {
     }
 
     pub(super) async fn write(&self, key: Key, run: Option<RunKey>, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
-        let build = self.host.runtime.build_id();
-        let contents = self.host.compute_when_idle(move || format::encode(build, key, &batches)).await;
+        let maker = self.maker(key);
+        let contents = self.host.compute_when_idle(move || format::encode(maker, key, &batches)).await;
         let file = File { bytes: contents.len() as u64, run, worth: worth(key, clock), hold: Hold::default() };
         self.host.disk.write_when_idle(&self.path(key, &file), contents).await?;
         self.add(key, file);
@@ -224,12 +226,17 @@ impl Files {
         }
     }
 
+    /// A table is named by its plan, whose form is the build's. A column depends only on what its reader makes of a file.
+    fn maker(&self, key: Key) -> u128 {
+        if key.is_column() { u128::from(EDITION) << 32 | READERS_REVISION } else { self.host.runtime.build_id() }
+    }
+
     fn path(&self, key: Key, File { bytes, run, .. }: &File) -> String {
-        let kind = if key.is_column() { "columns" } else { "tables" };
+        let (maker, kind) = (self.maker(key), if key.is_column() { "columns" } else { "tables" });
         let run = run.as_ref().map_or(String::new(), |run| format!("+{}@{}", run.id, run.generation));
         // In hexadecimal it would leave no room for the longest id.
         let key = BASE64_URL_SAFE_NO_PAD.encode(codec::encode(&key));
-        format!("{FOLDER}/{:032x}/{kind}/{key}.{bytes}{run}", self.host.runtime.build_id())
+        format!("{FOLDER}/{maker:032x}/{kind}/{key}.{bytes}{run}")
     }
 }
 

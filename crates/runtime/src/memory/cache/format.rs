@@ -4,8 +4,8 @@
 //! file = (length of a batch (8 bytes), the batch in its wire form)..., digest (16 bytes)
 //! ```
 //!
-//! The digest covers the build of the program and the entry's key as well as the bytes before it. So a file that is
-//! damaged or cut short fails the check, and so does a sound one that has another's name or comes from another build.
+//! The digest covers the entry's maker and its key as well as the bytes before it. So a file that is
+//! damaged or cut short fails the check, and so does a sound one that has another's name or comes from another maker.
 
 use baton_columns::Batch;
 use baton_protocol::{Digest, codec};
@@ -13,20 +13,20 @@ use bytes::Bytes;
 
 use super::Key;
 
-pub(super) fn encode(build: u128, key: Key, batches: &[Batch]) -> Bytes {
+pub(super) fn encode(maker: u128, key: Key, batches: &[Batch]) -> Bytes {
     let mut file = Vec::with_capacity(batches.iter().map(|batch| batch.bytes() + 64).sum());
     for batch in batches {
         let encoded = batch.encode();
         file.extend((encoded.len() as u64).to_le_bytes());
         file.extend_from_slice(&encoded);
     }
-    file.extend(digest(build, key, &file));
+    file.extend(digest(maker, key, &file));
     file.into()
 }
 
 /// The batches in their wire form.
-pub(super) fn check(build: u128, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
-    let (mut body, _) = file.split_last_chunk().filter(|(body, found)| digest(build, key, body) == **found)?;
+pub(super) fn check(maker: u128, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
+    let (mut body, _) = file.split_last_chunk().filter(|(body, found)| digest(maker, key, body) == **found)?;
     let mut batches = Vec::new();
     while let Some((length, rest)) = body.split_first_chunk() {
         let (batch, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
@@ -36,12 +36,12 @@ pub(super) fn check(build: u128, key: Key, file: &Bytes) -> Option<Vec<Bytes>> {
     Some(batches)
 }
 
-pub(super) fn decode(build: u128, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
-    check(build, key, file)?.into_iter().map(|batch| Batch::decode(batch).ok()).collect()
+pub(super) fn decode(maker: u128, key: Key, file: &Bytes) -> Option<Vec<Batch>> {
+    check(maker, key, file)?.into_iter().map(|batch| Batch::decode(batch).ok()).collect()
 }
 
-fn digest(build: u128, key: Key, body: &[u8]) -> [u8; 16] {
-    Digest::of_parts([&codec::encode(&(build, key))[..], body]).0.to_le_bytes()
+fn digest(maker: u128, key: Key, body: &[u8]) -> [u8; 16] {
+    Digest::of_parts([&codec::encode(&(maker, key))[..], body]).0.to_le_bytes()
 }
 
 #[cfg(test)]
@@ -51,7 +51,7 @@ mod tests {
     use super::{super::Extent, *};
 
     #[test]
-    fn only_the_whole_file_of_this_key_and_build_is_read() {
+    fn only_the_whole_file_of_this_key_and_maker_is_read() {
         let key = |shard| Key { fingerprint: 7, extent: Extent::Shard(4, shard) };
         let batch = |rows| Batch::new(vec![Column::from_floats(vec![0.5; rows], None)], rows);
         let file = encode(1, key(0), &[batch(3), batch(2)]);

@@ -1,0 +1,106 @@
+//! Sends a read again if its answer is far later than usual, and takes whichever begins first.
+//!
+//! A wide run makes so many requests that some always stall, and its loop waits for the last. Second requests are paid for by
+//! first ones, so a store that is slow for all gets few more. See journal/stalled-reads.md.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+/// An answer is late after so many times the usual delay.
+const LATE_FACTOR: u32 = 8;
+const LEAST_WAIT: Duration = Duration::from_millis(100);
+/// So many second requests can be saved up. A worker begins with those, for the sake of its first small run.
+const MOST_SAVED: u64 = 16;
+/// For one read. Among a million reads, some stall twice.
+const MOST_REQUESTS: usize = 3;
+
+static PERCENT: AtomicU64 = AtomicU64::new(0);
+
+/// Sets how many of a hundred reads may be sent a second time.
+pub fn limit_second_reads(percent: u64) {
+    PERCENT.store(percent, Relaxed);
+}
+
+/// Of one bucket, in this process.
+#[derive(Debug)]
+pub(super) struct Hedger {
+    percent: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// The moving mean of the time that an answer takes to begin.
+    usual_delay: Duration,
+    /// In hundredths of a request.
+    debt: u64,
+}
+
+impl Default for Hedger {
+    fn default() -> Self {
+        Self { percent: PERCENT.load(Relaxed), state: Mutex::default() }
+    }
+}
+
+impl Hedger {
+    /// Gives the first outcome of `send`. `has_room` is asked before it is called again.
+    pub async fn run<F: Future>(&self, send: impl Fn() -> F, has_room: impl Fn() -> bool) -> F::Output {
+        let (began, mut requests) = (Instant::now(), FuturesUnordered::from_iter([send()]));
+        let wait = LEAST_WAIT.max(LATE_FACTOR * self.state.lock().usual_delay);
+        let outcome = loop {
+            if let Ok(Some(outcome)) = timeout(wait, requests.next()).await {
+                break outcome;
+            } else if requests.len() < MOST_REQUESTS && has_room() && self.borrow() {
+                requests.push(send());
+            }
+        };
+        let state = &mut *self.state.lock();
+        state.debt = state.debt.saturating_sub(self.percent);
+        // One stall must not make the next look usual.
+        state.usual_delay = (31 * state.usual_delay + began.elapsed().min(wait)) / 32;
+        outcome
+    }
+
+    fn borrow(&self) -> bool {
+        let debt = &mut self.state.lock().debt;
+        let may_borrow = self.percent > 0 && *debt + 100 <= 100 * MOST_SAVED;
+        *debt += if may_borrow { 100 } else { 0 };
+        may_borrow
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The longest of 1,000 reads, and how many requests they took.
+    async fn play(percent: u64, has_room: bool, delay_ms: impl Fn(u64) -> u64) -> (u128, u64) {
+        let (hedger, requests, mut longest) = (Hedger { percent, state: Mutex::default() }, Cell::new(0), 0);
+        for _ in 0..1000 {
+            let began = Instant::now();
+            let send = || tokio::time::sleep(Duration::from_millis(delay_ms(requests.replace(requests.get() + 1))));
+            hedger.run(send, || has_room).await;
+            longest = longest.max(began.elapsed().as_millis());
+        }
+        (longest, requests.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_costs_little_and_a_slow_store_gets_few_more_requests() {
+        let stalling = |number| if number % 100 == 0 { 5000 } else { 10 };
+        assert_eq!(play(5, true, stalling).await, (110, 1011));
+        assert_eq!(play(0, true, stalling).await, (5000, 1000));
+        assert_eq!(play(5, false, stalling).await, (5000, 1000));
+        assert_eq!(play(5, true, |number| if number < 2 { 5000 } else { 10 }).await, (210, 1002));
+        assert!(play(5, true, |_| 2000).await.1 <= 1000 + MOST_SAVED + 1);
+        assert!(play(5, true, |number| if number % 10 == 0 { 60_000 } else { 1 }).await.1 <= 1050 + MOST_SAVED);
+    }
+}
