@@ -37,3 +37,10 @@ def run_timed(command):
         os.waitpid(orphans.pop(), 0)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)
     return Timed(done, seconds, used_by_children() - used)
+
+
+def cpu_seconds(pid):
+    """Of a process that is running, by its own clock, which also counts the threads that have ended."""
+    clock = ctypes.c_int()
+    ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock))
+    return time.clock_gettime(clock.value)
