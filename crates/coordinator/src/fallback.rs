@@ -124,5 +124,5 @@ fn cross_joins(plan: &Plan) -> usize {
 }
 
 fn broadcasts(plan: &Plan) -> usize {
-    plan.edges.iter().filter(|edge| edge.route == Route::Broadcast).count()
+    plan.edges.iter().filter(|edge| matches!(edge.route, Route::Broadcast | Route::Machines)).count()
 }

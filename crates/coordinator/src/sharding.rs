@@ -59,6 +59,7 @@ pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group
         table_bytes: service.fleet.me.table_bytes,
         strategy: service.tuning.strategy,
         disabled_rules: service.tuning.disabled_rules.into(),
+        neighbours: worker_group.len().div_ceil(baton_cluster::machines(worker_group).max(1)).saturating_sub(1),
     }
 }
 

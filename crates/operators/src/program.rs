@@ -299,6 +299,7 @@ impl Compiler<'_> {
             }
             Operator::Aggregate(aggregation) => aggregate(aggregation, Phase::Whole),
             Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
+            Operator::PartialMerge(aggregation) => aggregate(aggregation, Phase::PartialMerge),
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
             Operator::Window(window) => starter(WindowSpec::new(window, pipe.reuse.is_streaming, kernels), Window::new),
             Operator::PartialTopK { keys, order_by, limit } => {
@@ -327,7 +328,10 @@ fn applies_rules(pipe: &Pipe) -> bool {
 
 fn gives_few_at_a_time(operator: &Operator) -> bool {
     match operator {
-        Operator::Aggregate(of) | Operator::PartialAggregate(of) | Operator::MergeAggregate(of) => of.calls.is_empty(),
+        Operator::Aggregate(of)
+        | Operator::PartialAggregate(of)
+        | Operator::PartialMerge(of)
+        | Operator::MergeAggregate(of) => of.calls.is_empty(),
         other => matches!(other, Operator::Filter(_) | Operator::Join(..) | Operator::Fetch(..)),
     }
 }

@@ -96,6 +96,7 @@ fn usual_facts(graph: &Graph) -> analysis::Facts {
         shards: 1,
         threads: 1,
         is_loopback: false,
+        neighbours: 0,
         quiet_bytes: None,
         all_rule_columns: false,
         all_tie_breakers: false,

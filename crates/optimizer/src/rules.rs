@@ -115,11 +115,15 @@ pub(crate) const RULES: &[Rule] = {
         rule("reuse-fixed-keys", Enabled, Stages(fixed_keys::reuse_fixed_keys)),
         // It only marks operators, and looks at no other marks.
         rule("stream-sorted-groups", Enabled, Stages(streaming::stream_sorted_groups)),
+        rule(EXCHANGE_BY_MACHINE, Enabled, Layout),
     ]
 };
 
 /// Lets a join before the loop fetch its matches: see `layout/fetch.rs`.
 pub(crate) const FETCH_BY_KEY: &str = "fetch-by-key";
+
+/// Lets an exchange of the loop take two steps: see `layout/machines.rs`.
+pub(crate) const EXCHANGE_BY_MACHINE: &str = "exchange-by-machine";
 
 /// Whether the layout may make the choice that has this name.
 pub(crate) fn is_enabled(name: &str, graph: &Graph, sizing: Sizing) -> bool {

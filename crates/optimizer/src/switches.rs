@@ -21,7 +21,7 @@ const CAUTIOUS: u64 = 1 << 62;
 const _: () = assert!(RULES.len() < 62);
 
 /// These spend memory to save time.
-const SPENDING: [&str; 3] = ["window-row-totals", "skip-settled-rows", "reuse-fixed-keys"];
+const SPENDING: [&str; 4] = ["window-row-totals", "skip-settled-rows", "reuse-fixed-keys", "exchange-by-machine"];
 /// These may do work for rows that never get to it as the workflow is written.
 const VENTURING: [&str; 7] = [
     "join-partition-totals",

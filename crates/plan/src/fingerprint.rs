@@ -222,7 +222,9 @@ impl<'a> Printer<'a> {
                 input.select(discriminant(operator)).aggregate(aggregation)
             }
             // Its expressions are over the input of the partial aggregate, whose columns stand for them.
-            Operator::MergeAggregate(_) | Operator::Single => Print::new(select(0).rows, &input.columns),
+            Operator::PartialMerge(_) | Operator::MergeAggregate(_) | Operator::Single => {
+                Print::new(select(0).rows, &input.columns)
+            }
             Operator::UnlessLast => select(0),
             Operator::Window(window) => input.window(window),
             Operator::PartialTopK { keys, order_by, limit } => {
@@ -241,7 +243,9 @@ impl<'a> Printer<'a> {
                 match route {
                     Route::Hash(keys) => select(hash(each(keys, |key| input.columns[*key]))),
                     Route::Local | Route::Broadcast | Route::Coordinator => select(hash(route)),
-                    Route::Ask(_) | Route::Answer => unreachable!("nothing asks before the loop"),
+                    Route::Ask(_) | Route::Answer | Route::Combine(_) | Route::Machines | Route::Neighbours => {
+                        unreachable!("only the loop has such edges")
+                    }
                 }
             }
         }

@@ -67,7 +67,7 @@ pub(crate) fn exprs(operator: &Operator) -> Vec<&Expr> {
         Join(_, join) | Fetch(_, join, _) => {
             join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.condition).collect()
         }
-        Aggregate(it) | PartialAggregate(it) | MergeAggregate(it) => {
+        Aggregate(it) | PartialAggregate(it) | PartialMerge(it) | MergeAggregate(it) => {
             it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.arguments)).collect()
         }
         Window(window) => {

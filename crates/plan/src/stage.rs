@@ -52,6 +52,9 @@ pub struct Sizing {
     pub strategy: Strategy,
     /// The rewrite rules that are switched off, as `baton_optimizer::DisabledRules` encodes them. Zero is none.
     pub disabled_rules: u64,
+    /// With how many others a worker usually shares its machine.
+    #[serde(default)]
+    pub neighbours: usize,
 }
 
 impl Sizing {
@@ -210,6 +213,8 @@ pub enum Operator {
     /// Gives the keys, then one column for each call that only [`Operator::MergeAggregate`] can read, and whose type
     /// in [`Pipe::schema`] means nothing. It may give a group more than once. No call is `DISTINCT`.
     PartialAggregate(Aggregation),
+    /// Merges some of the groups of the [`Operator::PartialAggregate`] that has the same aggregation, and gives what that does.
+    PartialMerge(Aggregation),
     /// Completes the [`Operator::PartialAggregate`] that has the same aggregation.
     MergeAggregate(Aggregation),
     /// All rows of a partition are in this lane.
@@ -297,6 +302,25 @@ pub enum Route {
     Broadcast,
     /// The worker that holds Loop End.
     Coordinator,
+    /// A lane on the machine that made it, by the hash of these columns. A lane gets all rows of its shards that the
+    /// machine has made, but those are not the shards of its worker. It ends in a sharded stage of the loop.
+    Combine(Vec<usize>),
+    /// One worker on each machine, in a scattered stage of the loop.
+    Machines,
+    /// Every worker on the machine that made it. Its rows have come down a [`Route::Machines`].
+    Neighbours,
+}
+
+impl Route {
+    /// Whether all senders have a channel to the same receivers, so that relays can merge those.
+    pub fn is_all_to_all(&self) -> bool {
+        !matches!(self, Self::Local | Self::Combine(_) | Self::Machines | Self::Neighbours)
+    }
+
+    /// Whether rows leave their worker, but not their machine.
+    pub fn is_within_machine(&self) -> bool {
+        matches!(self, Self::Combine(_) | Self::Neighbours)
+    }
 }
 
 /// Where an edge ends.
@@ -397,6 +421,11 @@ impl Stage {
 }
 
 impl Plan {
+    /// Whether rows come to a stage by such a route.
+    pub fn is_fed_by(&self, stage: StageId, test: impl Fn(&Route) -> bool) -> bool {
+        self.edges.iter().any(|edge| edge.to == Target::Stage(stage) && test(&edge.route))
+    }
+
     /// The tables that the loop and `until` read. One may come more than once.
     pub fn tables_read_in_loop(&self) -> impl Iterator<Item = TableId> {
         self.stages.iter().filter(|stage| stage.scope != Scope::Once).flat_map(Stage::tables_read)

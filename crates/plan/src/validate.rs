@@ -156,6 +156,7 @@ impl Plan {
                     .chain(aggregation.calls.iter().map(|call| call.data_type.clone()))
                     .collect()
             }
+            Operator::PartialMerge(_) => input.to_vec(),
             Operator::MergeAggregate(aggregation) => {
                 check_groups(&aggregation.keys);
                 input.to_vec()
@@ -199,6 +200,10 @@ impl Plan {
             Route::Answer => to == Scattered && scope == Scope::EachVersion,
             Route::Broadcast => to == Replicated,
             Route::Coordinator => to == Coordinator,
+            _ if scope != Scope::EachVersion => false,
+            Route::Combine(keys) => to == Sharded && !keys.is_empty() && matches!(edge.to, Target::Stage(_)),
+            Route::Machines => to == Scattered,
+            Route::Neighbours => to == Replicated && self.is_fed_by(edge.from, |route| *route == Route::Machines),
         };
         assert!(is_placed, "edge {id} would repeat or misplace rows");
         let is_plain = edge.route == Route::Local && matches!(edge.to, Target::Table(_));

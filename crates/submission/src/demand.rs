@@ -93,6 +93,7 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         shards: 2,
         threads: 1,
         is_loopback: false,
+        neighbours: 0,
         quiet_bytes: None,
         all_rule_columns: false,
         all_tie_breakers: false,

@@ -19,6 +19,7 @@ fn each_part_of_planning_ends_early_if_nobody_waits_for_it() {
         shards: 2,
         threads: 1,
         is_loopback: false,
+        neighbours: 0,
         quiet_bytes: None,
         all_rule_columns: false,
         all_tie_breakers: false,

@@ -32,6 +32,9 @@ pub struct Args {
     /// Plan the file for workers of this many threads [default: an equal share of this host's cores]
     #[arg(long, value_name = "N", value_parser = parse_count, requires = "data")]
     threads: Option<usize>,
+    /// Plan the file for workers on this many machines [default: one each]
+    #[arg(long, value_name = "N", value_parser = parse_count, requires = "data")]
+    machines: Option<usize>,
     /// Workers' host:port, with commas between them, or the path of a cluster.json
     #[arg(long, env = "BATON_CLUSTER")]
     cluster: Option<String>,
@@ -46,6 +49,7 @@ pub async fn explain(args: Args, format: Format) -> Result<()> {
             WorkflowArgs { file: args.subject.into(), data, settings: args.settings },
             args.workers,
             threads,
+            args.machines.unwrap_or(args.workers),
             format,
         );
     }
@@ -67,7 +71,7 @@ pub async fn note(client: &Client, id: &str) {
     }
 }
 
-fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: Format) -> Result<()> {
+fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, machines: usize, format: Format) -> Result<()> {
     let graph = compile(&workflow.load(format)?, format)?;
     let sizing = Sizing {
         workers,
@@ -81,6 +85,7 @@ fn explain_file(workflow: WorkflowArgs, workers: usize, threads: usize, format: 
         table_bytes: 2 << 30,
         strategy: Strategy::default(),
         disabled_rules: crate::config::get().disabled_rules.into(),
+        neighbours: workers.div_ceil(machines) - 1,
     };
     let plan = baton_optimizer::plan(graph, sizing).describe(true);
     format.answer(json!({ "plan": plan.join("\n") + "\n" }), show::Lines::from_iter(&plan));

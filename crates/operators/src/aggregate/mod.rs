@@ -90,7 +90,7 @@ impl Aggregate {
 
     /// Each row as a partial group of its own, given its keys and then its arguments or states.
     fn partials(&self, values: Batch) -> Result<Batch> {
-        if self.spec.phase == Phase::Merge {
+        if self.spec.phase.takes_states() {
             return Ok(values);
         }
         let (keys, arguments) = values.columns().split_at(self.spec.aggregation.keys.len());
@@ -115,7 +115,7 @@ impl Aggregate {
         self.long_bytes += long_bytes(values.columns(), self.groups.len() - groups_before);
         // Without a new group, as when there is no key, `max` may still keep one of the arguments.
         self.long_bytes = self.long_bytes.max(long_bytes(rest, 1));
-        if self.spec.phase == Phase::Merge {
+        if self.spec.phase.takes_states() {
             Call::merge_all(&mut self.calls, &grouping, self.groups.len(), rest)?;
         } else {
             Call::update_all(&mut self.calls, &grouping, self.groups.len(), self.spec.arguments(rest))?;
@@ -210,7 +210,7 @@ impl Aggregate {
 }
 
 fn give(spec: &AggregateSpec, groups: Groups, next: &mut Downstream) -> Result<()> {
-    if spec.phase == Phase::Partial {
+    if spec.phase.gives_states() {
         return next.emit(groups.into_partials()?);
     }
     let results = groups.calls.into_iter().map(Call::into_results);
@@ -280,7 +280,7 @@ impl Operation for Aggregate {
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {
         self.add_first(next)?;
-        let has_a_row_anyway = self.spec.aggregation.keys.is_empty() && self.spec.phase != Phase::Partial;
+        let has_a_row_anyway = self.spec.aggregation.keys.is_empty() && !self.spec.phase.gives_states();
         if let Some(trials) = self.spec.lane_trials().filter(|_| self.is_whole_lane && self.partitions.is_none()) {
             trials.end_lane(self.groups.len(), self.rows);
         }

@@ -7,7 +7,7 @@ use baton_plan::{AggregateCall, Aggregation, Expr, has_floats};
 
 use super::{
     call::Call,
-    trial::{TRIAL_GROUPS, Trials, is_full_of_wide, pays},
+    trial::{TRIAL_GROUPS, Trials, is_full, pays},
 };
 use crate::Result;
 
@@ -20,8 +20,20 @@ pub(crate) enum Phase {
     Whole,
     /// From rows to states.
     Partial,
+    /// From states to fewer states.
+    PartialMerge,
     /// From states to results.
     Merge,
+}
+
+impl Phase {
+    pub fn takes_states(self) -> bool {
+        matches!(self, Self::PartialMerge | Self::Merge)
+    }
+
+    pub fn gives_states(self) -> bool {
+        matches!(self, Self::Partial | Self::PartialMerge)
+    }
 }
 
 pub(crate) struct AggregateSpec {
@@ -45,7 +57,7 @@ impl AggregateSpec {
     pub fn new(aggregation: &Aggregation, phase: Phase, is_streaming: bool, kernels: Kernels) -> Self {
         let arguments = aggregation.calls.iter().flat_map(|call| &call.arguments);
         let values: Vec<Expr> =
-            aggregation.keys.iter().chain(arguments).filter(|_| phase != Phase::Merge).cloned().collect();
+            aggregation.keys.iter().chain(arguments).filter(|_| !phase.takes_states()).cloned().collect();
         Self {
             aggregation: aggregation.clone(),
             phase,
@@ -97,10 +109,15 @@ impl AggregateSpec {
         self.starts_partitioned.store(were_scattered && suits, Relaxed);
     }
 
-    /// See [`Trials::verdict`]. Only a partial half ever starts afresh.
+    /// See [`Trials::verdict`]. Only a partial phase ever starts afresh.
     pub(super) fn verdict(&self, groups: usize, rows: usize, held_bytes: usize) -> Option<usize> {
-        let verdict = || self.trials.verdict(groups, rows).or_else(|| is_full_of_wide(groups, held_bytes).then_some(0));
-        if self.phase == Phase::Partial { verdict() } else { None }
+        let when_full = || is_full(groups, held_bytes).then_some(0);
+        match self.phase {
+            Phase::Partial => self.trials.verdict(groups, rows).or_else(when_full),
+            // Its first rows may all be one lane's, and so have no repeats.
+            Phase::PartialMerge => when_full(),
+            Phase::Whole | Phase::Merge => None,
+        }
     }
 
     /// The trials by which whole lanes are judged. The stretches of a streaming aggregate are not whole lanes.
@@ -117,7 +134,7 @@ impl AggregateSpec {
         mut take: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
         match self.phase {
-            Phase::Merge => take(batch),
+            Phase::PartialMerge | Phase::Merge => take(batch),
             Phase::Whole | Phase::Partial => self.values.each_piece(&batch, iteration, |_, values| take(values)),
         }
     }

@@ -52,10 +52,8 @@ impl Trials {
             return Some(PASSING_ROWS);
         }
         let is_hopeless = groups >= SHORT_TRIAL_GROUPS && 32 * groups > 31 * rows;
-        if is_hopeless && self.short_ones_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
-            return Some(PASSING_ROWS);
-        }
-        (groups >= MOST_GROUPS).then_some(0)
+        (is_hopeless && self.short_ones_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok())
+            .then_some(PASSING_ROWS)
     }
 }
 
@@ -64,11 +62,12 @@ pub(super) fn pays(groups: usize, rows: usize) -> bool {
     groups < TRIAL_GROUPS || 5 * groups < 4 * rows
 }
 
-/// Whether it should start afresh long before it has [`MOST_GROUPS`]. One lane may see all the groups of a run, which
-/// fit only once they are spread over the workers.
-pub(super) fn is_full_of_wide(groups: usize, held_bytes: usize) -> bool {
-    held_bytes > LEAST_FULL_BYTES.max(WIDE_GROUP_BYTES * groups)
-        && held_bytes > Supervisor::memory_bytes() / MEMORY_DIVISOR
+/// Whether it should start afresh, which wide groups bring about long before [`MOST_GROUPS`]. One lane may see all the
+/// groups of a run, which fit only once they are spread over the workers.
+pub(super) fn is_full(groups: usize, held_bytes: usize) -> bool {
+    groups >= MOST_GROUPS
+        || (held_bytes > LEAST_FULL_BYTES.max(WIDE_GROUP_BYTES * groups)
+            && held_bytes > Supervisor::memory_bytes() / MEMORY_DIVISOR)
 }
 
 #[cfg(test)]

@@ -34,6 +34,7 @@ pub(crate) const PIECE_ROWS: usize = 512;
 #[derive(Clone, Debug)]
 pub struct Destinations {
     of_shard: Arc<[u32]>,
+    /// About how many of them one lane has rows for.
     count: usize,
 }
 
@@ -45,6 +46,16 @@ impl Destinations {
         let of_shard: Arc<[u32]> = of_shard.into_iter().map(|to| to.map_or(Self::NOWHERE, |to| to as u32)).collect();
         let count = of_shard.iter().map(|to| to.wrapping_add(1) as usize).max().unwrap_or(0);
         Self { of_shard, count }
+    }
+
+    /// The same, for so many `lanes` that divide the destinations among them.
+    pub fn divided(&self, lanes: usize) -> Self {
+        Self { of_shard: self.of_shard.clone(), count: self.count.div_ceil(lanes) }
+    }
+
+    /// So many destinations, each of which takes the place of several of these.
+    pub fn folded(&self, count: usize) -> Self {
+        Self::new(self.of_shard.iter().map(|&to| (to != Self::NOWHERE).then_some(to as usize % count)))
     }
 }
 

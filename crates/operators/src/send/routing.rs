@@ -20,11 +20,11 @@ impl Routing {
     /// For rows of so many columns, unless they all go to the same places.
     pub fn new(plan: &Plan, edge: EdgeId, width: usize) -> Option<Self> {
         match &plan.edges[edge].route {
-            Route::Hash(key) | Route::Ask(key) => {
+            Route::Hash(key) | Route::Ask(key) | Route::Combine(key) => {
                 Some(Self { edge, key: key.clone(), is_answer: false, count: plan.sizing.shards })
             }
             Route::Answer => Some(Self { edge, key: vec![width - 1], is_answer: true, count: plan.sizing.workers }),
-            Route::Local | Route::Broadcast | Route::Coordinator => None,
+            Route::Local | Route::Broadcast | Route::Coordinator | Route::Machines | Route::Neighbours => None,
         }
     }
 

@@ -98,6 +98,7 @@ impl Chain {
                 shards: SHARDS,
                 threads: 1,
                 is_loopback: false,
+                neighbours: 0,
                 quiet_bytes: None,
                 all_rule_columns: false,
                 all_tie_breakers: false,

@@ -126,6 +126,22 @@ impl Draft {
             return Stored { table, columns: flow.columns.clone() };
         }
         let (packed, route, placement) = self.pack(flow, kept, how, owner);
+        self.fill(packed, route, placement, owner)
+    }
+
+    /// The `kept` columns in a table on every worker, which get them from one worker of their machine.
+    pub fn store_by_machine(&mut self, flow: &Flow, kept: &Columns, owner: &Owner) -> Stored {
+        let (packed, _, placement) = self.pack(flow, kept, &Move::Broadcast, owner);
+        let on_machine = self.targets(packed.tap, &Route::Machines).find_map(|target| match target {
+            Target::Stage(stage) => Some(self.stages[stage].source_tap),
+            Target::Table(_) => None,
+        });
+        let on_machine =
+            on_machine.unwrap_or_else(|| self.stream_tap(packed.tap, Route::Machines, Placement::Scattered, owner));
+        self.fill(packed.at(on_machine), Route::Neighbours, placement, owner)
+    }
+
+    fn fill(&mut self, packed: Flow, route: Route, placement: Placement, owner: &Owner) -> Stored {
         let filled = self.targets(packed.tap, &route).find_map(|target| match target {
             Target::Table(table) if self.tables[table].role == Role::Rows => Some(table),
             _ => None,

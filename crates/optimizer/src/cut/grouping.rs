@@ -30,12 +30,16 @@ impl Cutter<'_> {
             return self.produce(node, &flow, Operator::Aggregate(bound), columns);
         }
 
-        let partial = self.produce(node, &flow, Operator::PartialAggregate(bound.clone()), columns.clone());
+        let mut partial = self.produce(node, &flow, Operator::PartialAggregate(bound.clone()), columns.clone());
         let position = |key: &Expr| aggregation.keys.iter().position(|other| other == key).expect("it is a key");
         let (route, placement) = match &method.moves[0] {
             Move::Hash(keys) => (Route::Hash(keys.iter().map(position).collect()), Placement::Sharded),
             _ => (Route::Coordinator, Placement::Coordinator),
         };
+        if let (Route::Hash(keys), true) = (&route, method.is_by_machine) {
+            let near = self.draft.stream_tap(partial.tap, Route::Combine(keys.clone()), placement, &self.owner(node));
+            partial = self.produce(node, &partial.at(near), Operator::PartialMerge(bound.clone()), columns.clone());
+        }
         let arrived = partial.at(self.draft.stream_tap(partial.tap, route, placement, &self.owner(node)));
         self.count_arrival(node, 0, Spot::Tap(arrived.tap));
         self.produce(node, &arrived, Operator::MergeAggregate(bound), columns)

@@ -90,7 +90,11 @@ impl Cutter<'_> {
         {
             flow = self.thinned(node, input, flow);
         }
-        let stored = self.draft.store(&flow, &self.facts.needs.inputs[node][side], how, &self.owner(node));
+        let (kept, owner) = (&self.facts.needs.inputs[node][side], self.owner(node));
+        let stored = match self.layout[node].method.is_by_machine {
+            true => self.draft.store_by_machine(&flow, kept, &owner),
+            false => self.draft.store(&flow, kept, how, &owner),
+        };
         self.count_arrival(node, side, Spot::Table(stored.table));
         stored
     }

@@ -42,7 +42,8 @@ impl Cutter<'_> {
     /// how evenly.
     pub(super) fn count_arrival(&mut self, node: NodeId, side: usize, spot: Spot) {
         let method = &self.layout[node].method;
-        if self.scope(node) == Scope::EachVersion && method.moves[side] != Move::Stay {
+        // What goes by machine says little of what would be sent otherwise.
+        if self.scope(node) == Scope::EachVersion && method.moves[side] != Move::Stay && !method.is_by_machine {
             self.draft.spots.push((Subject::Sent(node, side), spot));
             if matches!(method.moves[side], Move::Hash(_)) && !method.is_partial {
                 self.draft.spots.push((Subject::Hashed(node, side), spot));

@@ -178,10 +178,7 @@ impl Chooser<'_> {
     fn aggregate(&self, input: NodeId, aggregation: &Aggregation) -> Vec<Choice> {
         let (from, load) = (self.spread(input), self.load(input, 0));
         let groups = self.facts.estimates[self.node].rows;
-        let aggregating = |spread: &Spread, rows: f64, groups: f64| {
-            let probe = cost::probe(aggregation.keys.len(), groups / self.prices.lanes(spread));
-            self.prices.work(spread, rows * probe + groups * cost::INSERT)
-        };
+        let aggregating = |spread: &Spread, rows, groups| self.aggregating(&aggregation.keys, spread, rows, groups);
         let (mut choices, has_few_repeats) = (Vec::new(), load.rows < groups * 2.0);
         for how in self.gatherings(input, &aggregation.keys) {
             let (method, to) = (Method::moving(vec![how.clone()]), self.after(input, &how));
@@ -207,6 +204,8 @@ impl Chooser<'_> {
                 choices.push(whole);
             }
         }
+        let partial = choices.iter().filter(|choice| choice.method.is_partial);
+        choices.extend(Vec::from_iter(partial.filter_map(|plain| self.combining(input, aggregation, plain))));
         choices
     }
 
@@ -223,7 +222,7 @@ impl Chooser<'_> {
     }
 
     /// What the lanes send of an aggregate that each first computes over its own rows.
-    fn partial_groups(&self, input: NodeId, aggregation: &Aggregation) -> Load {
+    pub(super) fn partial_groups(&self, input: NodeId, aggregation: &Aggregation) -> Load {
         let rows = |node: NodeId| self.facts.estimates[node].rows;
         let guess = Load {
             rows: rows(input).min(rows(self.node) * self.prices.lanes(self.spread(input))),

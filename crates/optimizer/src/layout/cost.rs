@@ -23,6 +23,10 @@ const MESSAGE: f64 = 100_000.0;
 const RELAYED_PIECE: f64 = 3_000.0;
 /// Picking, encoding and decoding a row that is sent.
 pub(crate) const SENT_ROW: f64 = 15.0;
+/// Handing a row to another lane of its worker.
+const HANDED_ROW: f64 = 2.0;
+/// The wait for one more step of an exchange, which all lanes must have ended.
+const FURTHER_STEP: f64 = 2_000_000.0;
 /// Opening and closing a stage.
 pub(super) const STAGE: f64 = 50_000.0;
 /// One addition or comparison, for one row.
@@ -77,6 +81,10 @@ pub(super) struct Prices {
     pub workers: f64,
     /// Whether joins may fetch by key.
     pub may_fetch: bool,
+    /// Whether exchanges may go by machine.
+    pub may_go_by_machine: bool,
+    /// How many workers a machine has.
+    workers_each: f64,
     /// The memory that each has for its tables.
     pub table_bytes: f64,
     threads: f64,
@@ -115,6 +123,8 @@ impl Prices {
         Self {
             table_bytes: sizing.table_bytes as f64,
             may_fetch,
+            may_go_by_machine: rules::is_enabled(rules::EXCHANGE_BY_MACHINE, facts.graph(), sizing),
+            workers_each: workers.min(sizing.neighbours as f64 + 1.0),
             room_bytes,
             most_gathered_bytes,
             quiet_bytes,
@@ -149,6 +159,34 @@ impl Prices {
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
         let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
+    }
+
+    /// How many there are.
+    pub fn machines(&self) -> f64 {
+        self.workers / self.workers_each
+    }
+
+    /// Hashing rows among the lanes of their machine.
+    pub fn combining(&self, load: Load, from: &Spread) -> f64 {
+        let leaving = load.rows * (1.0 - 1.0 / self.workers_each);
+        let bytes = 2.0 * leaving * load.row_bytes * share(from, self.workers);
+        self.within_machine(bytes) + self.work(from, load.rows * HANDED_ROW + leaving * SENT_ROW)
+    }
+
+    /// Sending rows to one worker on each machine, and from there to the others.
+    pub fn broadcasting_by_machine(&self, load: Load, from: &Spread) -> f64 {
+        let bytes = load.rows * load.row_bytes.max(1.0);
+        // All rows of one sender go to the same worker of a machine.
+        let (sent, served) = (bytes * share(from, self.workers), bytes * share(from, self.workers_each));
+        let between = 2.0 * self.machines() * MESSAGE + (sent * self.machines() + served) * self.byte;
+        let encoding =
+            SENT_ROW * (self.work(from, load.rows) + load.rows * share(from, self.workers_each) / self.threads);
+        STAGE + between / self.threads + encoding + self.within_machine(served * self.workers_each + bytes)
+    }
+
+    /// A step in which the busiest worker sends and gets so many `bytes`.
+    fn within_machine(&self, bytes: f64) -> f64 {
+        FURTHER_STEP + (2.0 * (self.workers_each - 1.0) * MESSAGE + bytes * LOOPBACK_BYTE) / self.threads
     }
 
     /// About how many of so many probing rows ask for their matches together: those of one split. A thread

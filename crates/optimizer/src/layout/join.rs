@@ -13,7 +13,7 @@ impl Chooser<'_> {
     /// For each side that can be looked up: all of it to the other's lanes, just the matches to them, both to the
     /// coordinator, or both hashed.
     pub(super) fn join(&self, inputs: [NodeId; 2], join: &Join) -> Vec<Choice> {
-        let mut choices = Vec::new();
+        let (mut choices, mut by_machine) = (Vec::new(), Vec::new());
         for (is_flipped, kind) in [(false, Some(join.kind)), (true, join.kind.flipped())] {
             let Some(kind) = kind else { continue };
             let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
@@ -23,7 +23,11 @@ impl Chooser<'_> {
                 if *self.spread(inputs[lookup]) != Spread::Everywhere {
                     moves[lookup] = Move::Broadcast;
                 }
-                choices.push(self.priced(inputs, join, moves, is_flipped));
+                let method = Method { is_flipped, ..Method::moving(moves.into()) };
+                if self.may_broadcast_by_machine(inputs[lookup]) {
+                    by_machine.push(self.priced_as(inputs, join, Method { is_by_machine: true, ..method.clone() }));
+                }
+                choices.push(self.priced_as(inputs, join, method));
                 choices.extend(self.asking(inputs, join, is_flipped));
                 choices.extend(self.fetching(inputs, join, is_flipped));
             }
@@ -31,6 +35,7 @@ impl Chooser<'_> {
                 self.meetings(inputs, join).into_iter().map(|moves| self.priced(inputs, join, moves, is_flipped)),
             );
         }
+        choices.extend(by_machine);
         // To look rows up where they are costs little. To gather them gains as little, and is very slow if they are many.
         let is_at_hand =
             |input| *self.spread(input) == Spread::Everywhere || self.facts.scoped.prepared(input).is_some();
@@ -106,6 +111,11 @@ impl Chooser<'_> {
     }
 
     fn priced(&self, inputs: [NodeId; 2], join: &Join, moves: [Move; 2], is_flipped: bool) -> Choice {
+        self.priced_as(inputs, join, Method { is_flipped, ..Method::moving(moves.into()) })
+    }
+
+    fn priced_as(&self, inputs: [NodeId; 2], join: &Join, method: Method) -> Choice {
+        let (moves, is_flipped) = (&method.moves, method.is_flipped);
         let (probe, lookup) = if is_flipped { (1, 0) } else { (0, 1) };
         let after = [0, 1].map(|side| self.after(inputs[side], &moves[side]));
         let rows = |node: NodeId| self.facts.estimates[node].rows;
@@ -132,7 +142,10 @@ impl Chooser<'_> {
             let (input, is_prepared) = (inputs[side], self.facts.scoped.prepared(inputs[side]).is_some());
             // The coordinator reads a prepared table from a copy that every worker has.
             let how = if is_prepared && moves[side] == Move::Coordinator { &Move::Broadcast } else { &moves[side] };
-            let mut effort = self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]);
+            let mut effort = match method.is_by_machine && side == lookup {
+                true => self.prices.broadcasting_by_machine(self.load(input, side), self.spread(input)),
+                false => self.prices.moving(self.load(input, side), self.spread(input), how, &after[side]),
+            };
             let is_fixed = side == lookup && *how == Move::Broadcast && !is_prepared && self.is_masked(input, side);
             if side == lookup {
                 let is_sorted = (how, self.facts.scoped.scopes[self.node]) == (&Move::Broadcast, Scope::Once)
@@ -172,7 +185,7 @@ impl Chooser<'_> {
             }
             _ => joined_spread(place, is_flipped, left_width, join),
         };
-        Choice { method: Method { is_flipped, ..Method::moving(moves.into()) }, spread, cost, amortised }
+        Choice { method, spread, cost, amortised }
     }
 
     /// Whether the input at position `side` is most of a prepared table, picked by conditions alone. Its columns are then

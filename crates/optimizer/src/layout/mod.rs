@@ -8,6 +8,7 @@ mod choices;
 pub(crate) mod cost;
 mod fetch;
 mod join;
+mod machines;
 mod spread;
 mod traffic;
 mod underway;
@@ -50,13 +51,23 @@ pub(crate) struct Method {
     pub fetches: Option<Partitioning>,
     /// For an aggregate: that each lane aggregates its rows before it sends them.
     pub is_partial: bool,
+    /// For such an aggregate, or a join that has one side broadcast: that the rows go by machine, in two steps.
+    pub is_by_machine: bool,
     /// For a handover: that the loop reads the prepared table shard by shard.
     pub keeps_shards: bool,
 }
 
 impl Method {
     fn moving(moves: Vec<Move>) -> Self {
-        Self { moves, is_flipped: false, asks_by: None, fetches: None, is_partial: false, keeps_shards: false }
+        Self {
+            moves,
+            is_flipped: false,
+            asks_by: None,
+            fetches: None,
+            is_partial: false,
+            is_by_machine: false,
+            keeps_shards: false,
+        }
     }
 }
 

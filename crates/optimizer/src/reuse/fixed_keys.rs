@@ -33,6 +33,10 @@ pub(crate) fn reuse_fixed_keys(plan: &mut Plan) {
         let fixed = match stage.source {
             Source::Table(table) => finder.of_table(table),
             Source::Edges if stage.placement == Placement::Sharded => finder.of_target(Target::Stage(id)),
+            // It only passes its rows on, so it does not matter which lane gets which.
+            Source::Edges if plan.is_fed_by(id, |route| *route == Route::Machines) => {
+                finder.of_target(Target::Stage(id))
+            }
             _ => Marked::new(),
         };
         finder.mark(&mut pipes, &fixed, width);
@@ -92,8 +96,12 @@ impl Finder<'_> {
             }
             Operator::Aggregate(aggregation)
             | Operator::PartialAggregate(aggregation)
+            | Operator::PartialMerge(aggregation)
             | Operator::MergeAggregate(aggregation) => {
-                let (keys, is_merge) = (aggregation.keys.len(), matches!(operator, Operator::MergeAggregate(_)));
+                let (keys, is_merge) = (
+                    aggregation.keys.len(),
+                    matches!(operator, Operator::PartialMerge(_) | Operator::MergeAggregate(_)),
+                );
                 let has_fixed_keys = match is_merge {
                     true => keys > 0 && (0..keys).all(|key| fixed.contains(&key)),
                     false => is_fixed_key(&aggregation.keys, fixed),
@@ -126,9 +134,9 @@ impl Finder<'_> {
     fn keeps_fixed(&self, edge: &Edge, fixed: &Marked, width: usize) -> bool {
         match &edge.route {
             _ if fixed.is_empty() => false,
-            Route::Hash(key) | Route::Ask(key) => key.iter().all(|column| fixed.contains(column)),
+            Route::Hash(key) | Route::Ask(key) | Route::Combine(key) => key.iter().all(|column| fixed.contains(column)),
             Route::Answer => fixed.contains(&(width - 1)),
-            Route::Broadcast => true,
+            Route::Broadcast | Route::Machines | Route::Neighbours => true,
             Route::Local => matches!(edge.to, Target::Table(table) if self.plan.tables[table].role == Role::Rows),
             Route::Coordinator => false,
         }

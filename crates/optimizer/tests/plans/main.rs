@@ -44,6 +44,7 @@ fn sizing(workers: usize) -> Sizing {
         shards: workers * 8,
         threads: 8,
         is_loopback: false,
+        neighbours: 0,
         quiet_bytes: None,
         all_rule_columns: false,
         all_tie_breakers: false,

@@ -26,7 +26,11 @@ impl Plan {
     pub fn describe(&self, with_skipping: bool) -> Vec<String> {
         let in_loop = |stage: StageId| self.stages[stage].scope == Scope::EachVersion;
         let stages = (0..self.stages.len()).filter(|stage| in_loop(*stage)).count();
-        let exchanges = self.edges.iter().filter(|edge| in_loop(edge.from) && edge.route != Route::Local).count();
+        let exchanges = self
+            .edges
+            .iter()
+            .filter(|edge| in_loop(edge.from) && edge.route != Route::Local && !edge.route.is_within_machine())
+            .count();
         let mut lines = vec![
             format!("{}, on {} workers", self.graph.name, self.sizing.workers),
             format!("In each iteration, stages: {stages}; places where rows cross the network (==>): {exchanges}."),

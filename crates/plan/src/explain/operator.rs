@@ -28,6 +28,7 @@ impl Plan {
             }
             Operator::Aggregate(aggregation) => words.aggregation(aggregation),
             Operator::PartialAggregate(aggregation) => format!("{}, over its own rows", words.aggregation(aggregation)),
+            Operator::PartialMerge(_) => "combine the groups of its machine".into(),
             Operator::MergeAggregate(_) => "combine the groups".into(),
             Operator::Window(window) => words.window(window, &pipe.schema),
             Operator::PartialTopK { keys, order_by, limit } => {
@@ -146,11 +147,13 @@ impl Words<'_> {
             Target::Stage(stage) => format!("stage {stage}"),
             Target::Table(table) => self.plan.table_name(table),
         };
+        let names = |keys: &[usize]| list(keys.iter().map(|key| self.input.field(*key).name()));
         match &edge.route {
             Route::Local => format!("--> {target}"),
-            Route::Hash(keys) => {
-                format!("==> {target}, by {}", list(keys.iter().map(|key| self.input.field(*key).name())))
-            }
+            Route::Hash(keys) => format!("==> {target}, by {}", names(keys)),
+            Route::Combine(keys) => format!("--> {target}, by {} within the machine", names(keys)),
+            Route::Machines => format!("==> {target}, to one worker on each machine"),
+            Route::Neighbours => format!("--> {target}, to every worker on the machine"),
             Route::Ask(_) => format!("==> {target}, to ask for the rows that match"),
             Route::Answer => format!("==> {target}, to the worker that asked"),
             Route::Broadcast => format!("==> {target}, to every worker"),

@@ -6,7 +6,6 @@
 
 use std::{
     collections::HashMap,
-    ops::Range,
     sync::{Arc, OnceLock},
 };
 
@@ -25,7 +24,7 @@ use crate::{
 
 /// Begins a frame that has an [`Envelope`]. No encoded batch begins so, as this is a count with a needless byte.
 const TAG: [u8; 2] = [0x80, 0];
-/// All senders together may use this part of a receiver's memory for tables.
+/// All senders together may use this part of a receiver's memory for tables, and the edges within its machine as much again.
 const BUDGET_DIVISOR: usize = 8;
 /// What keeping one set of columns costs beside their values.
 const ENTRY_BYTES: usize = 512;
@@ -54,7 +53,8 @@ pub(super) fn is_envelope(frame: &[u8]) -> bool {
 pub(super) struct SentColumns {
     /// By edge, whether its rows may have fixed columns.
     has_fixed: Vec<bool>,
-    most_bytes_each: usize,
+    /// What one sender may use of a receiver: on other edges, and on those within their machine.
+    most_bytes_each: [usize; 2],
     sent: Mutex<Sent>,
 }
 
@@ -62,7 +62,7 @@ pub(super) struct SentColumns {
 struct Sent {
     /// By edge, first receiver and digest: the first version that has sent them.
     versions: HashMap<(EdgeId, Rank, u128), Version>,
-    bytes: HashMap<Rank, usize>,
+    bytes: HashMap<Rank, [usize; 2]>,
 }
 
 impl SentColumns {
@@ -74,7 +74,8 @@ impl SentColumns {
                 has_fixed[edge] = pipe.reuse.has_fixed_keys;
             }
         }
-        let most_bytes_each = plan.sizing.table_bytes as usize / BUDGET_DIVISOR / workers;
+        let most_bytes_each = [workers, topology.machines.most_neighbours()]
+            .map(|senders| plan.sizing.table_bytes as usize / BUDGET_DIVISOR / senders);
         Self { has_fixed, most_bytes_each, sent: Mutex::default() }
     }
 
@@ -87,7 +88,7 @@ impl SentColumns {
     /// A frame with a batch that has these fixed columns, unless its receivers have no room for them.
     pub fn encode(
         &self,
-        (edge, receivers, opened): (EdgeId, Range<Rank>, &Opened),
+        (edge, receivers, opened): (EdgeId, &[Rank], &Opened),
         batch: &Batch,
         (positions, lineage): &(Vec<usize>, Lineage),
         encode: impl Fn(&Batch) -> Bytes,
@@ -97,13 +98,15 @@ impl SentColumns {
         let arrived_through =
             if opened.executor.has_grid() { opened.work.complete_through } else { version.saturating_sub(1) };
         let (digest, fixed) = (lineage.digest(), Batch::new(lineage.bases().to_vec(), lineage.base_rows()));
-        let (name, fixed_bytes) = ((edge, receivers.start, digest), fixed.bytes() + ENTRY_BYTES);
+        let (name, fixed_bytes) = ((edge, receivers[0], digest), fixed.bytes() + ENTRY_BYTES);
         let mut sent = self.sent.lock();
         if !sent.versions.contains_key(&name) {
-            if receivers.clone().any(|to| sent.bytes.get(&to).unwrap_or(&0) + fixed_bytes > self.most_bytes_each) {
+            let pool = usize::from(opened.executor.plan.edges[edge].route.is_within_machine());
+            let used = |to| sent.bytes.get(to).map_or(0, |bytes| bytes[pool]);
+            if receivers.iter().any(|to| used(to) + fixed_bytes > self.most_bytes_each[pool]) {
                 return None;
             }
-            receivers.for_each(|to| *sent.bytes.entry(to).or_default() += fixed_bytes);
+            receivers.iter().for_each(|&to| sent.bytes.entry(to).or_default()[pool] += fixed_bytes);
         }
         let first = *sent.versions.entry(name).and_modify(|first| *first = version.min(*first)).or_insert(version);
         drop(sent);

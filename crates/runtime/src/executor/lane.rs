@@ -244,11 +244,11 @@ impl Slot {
     /// Where a hashed edge's rows go, unless that is simply to every shard.
     fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
         let Opened { executor, version, .. } = &*self.opened;
+        if *version != BEFORE_LOOP {
+            return executor.topology.destinations(edge);
+        }
         let (edge, shards) = (&executor.plan.edges[edge], executor.plan.sizing.shards);
         match edge.route {
-            Route::Hash(_) | Route::Ask(_) if *version != BEFORE_LOOP => {
-                Some(executor.topology.loop_destinations.clone())
-            }
             Route::Hash(_) => {
                 let wanted =
                     (0..shards).map(|shard| self.opened.wants_in_wave(edge.to, shard, self.wave).then_some(shard));

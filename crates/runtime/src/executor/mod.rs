@@ -40,6 +40,7 @@ mod hub;
 mod inlet;
 mod lane;
 mod links;
+mod machines;
 mod outbox;
 mod outlet;
 mod outline;

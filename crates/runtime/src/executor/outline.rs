@@ -31,7 +31,7 @@ impl Outline {
 fn is_idle_without_rows(operator: &Operator) -> bool {
     use Operator::*;
     match operator {
-        Aggregate(it) | PartialAggregate(it) | MergeAggregate(it) => !it.keys.is_empty(),
+        Aggregate(it) | PartialAggregate(it) | PartialMerge(it) | MergeAggregate(it) => !it.keys.is_empty(),
         // What is computed of the right's rows may fail.
         Join(_, join) => {
             let is_plain = join.condition.is_none() && join.keys.iter().all(|(_, right)| right.as_column().is_some());

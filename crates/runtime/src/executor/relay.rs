@@ -60,14 +60,13 @@ impl QuietLimit {
     /// It is 0 if the edge is not [`Relayed`].
     pub fn new(topology: &Topology, tuning: &Tuning, edge: EdgeId) -> Self {
         let (plan, scope) = (&topology.plan, topology.scope(edge));
-        let Some((senders, receivers)) = topology.grid.map(|_| topology.ends(edge)) else { return Self::default() };
+        let Some((_, senders, receivers)) = topology.relayed_ends(edge) else { return Self::default() };
         let factor = match scope {
-            _ if senders.len() == 1 && receivers.len() == 1 => return Self::default(),
             _ if receivers.len() == 1 || plan.edges[edge].route == Route::Broadcast => FUNNEL_FACTOR,
             Scope::Once => ONCE_FACTOR,
             _ => 1,
         };
-        let is_rival = |&other: &EdgeId| topology.scope(other) == scope && plan.edges[other].route != Route::Local;
+        let is_rival = |&other: &EdgeId| topology.scope(other) == scope && plan.edges[other].route.is_all_to_all();
         let rivals = (0..plan.edges.len()).filter(is_rival).count();
         let versions = if scope == Scope::Once { 1 } else { most_unfinished(plan.graph.in_flight) };
         let room_bytes = plan.sizing.quiet_room_bytes(rivals, versions) / senders.len();
@@ -81,11 +80,11 @@ impl QuietLimit {
 }
 
 impl Relayed {
-    /// None if the worker group has no grid, or the edge never leaves a worker.
+    /// See [`Topology::relayed_ends`].
     pub fn new(topology: &Topology, edge: EdgeId) -> Option<Self> {
-        let (grid, (senders, receivers)) = (topology.grid?, topology.ends(edge));
+        let (grid, senders, receivers) = topology.relayed_ends(edge)?;
         let in_row = grid.row_of(topology.rank).filter(|from| senders.binary_search(from).is_ok()).count();
-        (senders.len() > 1 || receivers.len() > 1).then(|| Self {
+        Some(Self {
             relay: Mutex::new(Relay::new(in_row, senders.len())),
             top_k: RelayTopK::of(&topology.plan, edge),
             usual_bytes: Mutex::default(),

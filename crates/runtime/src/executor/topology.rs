@@ -13,7 +13,7 @@ use baton_protocol::{
 };
 use baton_submission::Tuning;
 
-use super::{inlet::Rows, relay::QuietLimit, version::Opened};
+use super::{inlet::Rows, machines::Machines, relay::QuietLimit, version::Opened};
 use crate::message::Start;
 
 /// A longer frame would keep the markers of other channels waiting.
@@ -51,6 +51,13 @@ pub(super) struct Topology {
     pub grid: Option<Grid>,
     /// A worker group that is wide enough for a grid has these too.
     pub gateways: Option<Gateways>,
+    pub machines: Machines,
+    /// The lanes that combine the groups of this machine: each one's worker, and which of that worker's it is.
+    combiners: Vec<(Rank, usize)>,
+    /// Which of them has each shard.
+    combined_destinations: Destinations,
+    /// The stages that have those lanes.
+    combining: Vec<Target>,
     coordinator: Rank,
     pub workers: usize,
     /// How many lanes of one stage of the loop this worker has at most.
@@ -60,7 +67,7 @@ pub(super) struct Topology {
     /// This worker's shards, by part.
     pub shards: Vec<usize>,
     /// In the loop a part may be several shards. This numbers the parts of all workers, and gives each shard's.
-    pub loop_destinations: Destinations,
+    loop_destinations: Destinations,
     /// By that number: the part's owner, and which of the owner's it is.
     loop_places: Vec<(Rank, usize)>,
     /// How many of them this worker has.
@@ -91,7 +98,16 @@ impl Topology {
             |&(owner, part): &(Rank, usize)| loop_places.binary_search(&(owner, part % loop_parts(owner))).ok();
         let (loop_destinations, loop_parts) = (Destinations::new(places.iter().map(number)), loop_parts(rank));
         let grid = start.tuning.grid(workers, coordinator);
+        let machines = Machines::new(start.worker_group.iter().map(|it| &*it.machine));
+        let lanes = |&rank: &Rank| {
+            (0..start.worker_group[rank].threads.min(plan.sizing.threads).max(1)).map(move |lane| (rank, lane))
+        };
+        let combiners = Vec::from_iter(machines.neighbours(rank).iter().flat_map(lanes));
         let topology = Self {
+            combined_destinations: loop_destinations.folded(combiners.len()),
+            combining: plan.edges.iter().filter(|it| matches!(it.route, Route::Combine(_))).map(|it| it.to).collect(),
+            combiners,
+            machines,
             plan,
             rank,
             grid,
@@ -125,8 +141,28 @@ impl Topology {
         };
         match self.placement(target) {
             Placement::Sharded if scope == Scope::Once => self.shards.len(),
+            Placement::Sharded if self.is_combining(target) => {
+                self.combiners.iter().filter(|it| it.0 == self.rank).count()
+            }
             Placement::Sharded => self.loop_parts,
             _ => 1,
+        }
+    }
+
+    fn is_combining(&self, target: Target) -> bool {
+        self.combining.contains(&target)
+    }
+
+    /// Where the rows of each shard go, if the edge is hashed and in the loop.
+    pub fn destinations(&self, edge: EdgeId) -> Option<Destinations> {
+        let edge = &self.plan.edges[edge];
+        match edge.route {
+            Route::Combine(_) => Some(self.combined_destinations.clone()),
+            Route::Hash(_) if self.is_combining(Target::Stage(edge.from)) => {
+                Some(self.loop_destinations.divided(self.combiners.len()))
+            }
+            Route::Hash(_) | Route::Ask(_) => Some(self.loop_destinations.clone()),
+            _ => None,
         }
     }
 
@@ -149,12 +185,14 @@ impl Topology {
         (0..self.workers).filter(|&to| self.has_channel(edge, self.rank, to)).collect()
     }
 
-    /// Those who send to the coordinator on this edge, and those to whom it sends. Unless the edge is local, that is
-    /// all its senders and all its receivers, and each of the first has a channel to each of the second.
-    pub fn ends(&self, edge: EdgeId) -> (Vec<Rank>, Vec<Rank>) {
+    /// If the edge goes through the grid: that, all its senders, and all its receivers. Each of the first has a channel
+    /// to each of the second.
+    pub fn relayed_ends(&self, edge: EdgeId) -> Option<(Grid, Vec<Rank>, Vec<Rank>)> {
+        let grid = self.grid.filter(|_| self.plan.edges[edge].route.is_all_to_all())?;
         let senders = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
         let receivers = (0..self.workers).filter(|&to| self.has_channel(edge, self.coordinator, to));
-        (senders.collect(), receivers.collect())
+        let (senders, receivers) = (Vec::from_iter(senders), Vec::from_iter(receivers));
+        (senders.len() > 1 || receivers.len() > 1).then_some((grid, senders, receivers))
     }
 
     /// The window of this worker's channel to or from `peer`. Its channel to itself is never quiet, so in a grid that
@@ -171,7 +209,7 @@ impl Topology {
     /// The edge's way through so many columns of the grid. One column does for an edge with one receiver.
     pub fn way(&self, edge: EdgeId, columns: usize) -> Way {
         let is_funnel = self.placement(self.plan.edges[edge].to) == Placement::Coordinator;
-        let number = self.plan.edges[..edge].iter().filter(|earlier| earlier.route != Route::Local).count();
+        let number = self.plan.edges[..edge].iter().filter(|earlier| earlier.route.is_all_to_all()).count();
         self.grid.expect("only a grid has relays").way(if is_funnel { 1 } else { columns }, number)
     }
 
@@ -186,6 +224,7 @@ impl Topology {
     pub fn place(&self, edge: EdgeId, destination: usize) -> (Rank, usize) {
         match self.plan.edges[edge].route {
             Route::Answer => (destination, 0),
+            Route::Combine(_) => self.combiners[destination],
             _ if self.scope(edge) == Scope::Once => self.places[destination],
             _ => self.loop_places[destination],
         }
@@ -207,14 +246,15 @@ impl Topology {
         let sent = &opened.executor.sent_columns;
         let batch =
             if matches!(self.plan.edges[edge].route, Route::Ask(_)) { signed(&batch, self.rank) } else { batch };
-        let (mut receivers, part) = match (&self.plan.edges[edge].route, shard) {
+        let (receivers, part) = match (&self.plan.edges[edge].route, shard) {
             (_, Some(destination)) => {
                 let (owner, part) = self.place(edge, destination);
-                (owner..owner + 1, part)
+                (vec![owner], part)
             }
-            (Route::Local, _) => (self.rank..self.rank + 1, part),
-            (Route::Coordinator, _) => (self.coordinator..self.coordinator + 1, 0),
-            (Route::Broadcast, _) => (0..self.workers, 0),
+            (Route::Local, _) => (vec![self.rank], part),
+            (Route::Coordinator, _) => (vec![self.coordinator], 0),
+            (Route::Broadcast | Route::Machines | Route::Neighbours, _) => (self.receivers(edge), 0),
+            (Route::Combine(_), None) => unreachable!("it has no bundles"),
             (Route::Hash(_) | Route::Ask(_) | Route::Answer, None) => {
                 let (to, rows) = (self.relay_of(edge, opened.way(edge), &batch), self.encode(&batch));
                 return parcels.push(Parcel {
@@ -224,12 +264,15 @@ impl Topology {
                 });
             }
         };
-        if !receivers.clone().any(|to| self.has_channel(edge, self.rank, to)) {
+        if !receivers.iter().any(|&to| self.has_channel(edge, self.rank, to)) {
             return;
         }
         if self.is_free(edge) {
-            let to = receivers.next().expect("a local edge has one receiver");
-            return parcels.push(Parcel { edge, to, data: Data { part, bytes: 0, rows: Rows::Batch(batch) } });
+            return parcels.push(Parcel {
+                edge,
+                to: self.rank,
+                data: Data { part, bytes: 0, rows: Rows::Batch(batch) },
+            });
         }
         // Slices share their buffers, a dictionary above all, so each is charged only its part of the whole.
         let (whole_bytes, whole_rows) = (batch.bytes(), batch.rows().max(1));
@@ -237,17 +280,19 @@ impl Topology {
             let other_bytes = batch.bytes() - batch.project(positions).bytes();
             other_bytes <= MAX_FRAME_BYTES.min(FIXED_WINDOWS * self.windows[edge])
         });
-        let leaves = receivers.clone().any(|to| to != self.rank);
-        let envelope = |fixed| sent.encode((edge, receivers.clone(), opened), &batch, fixed, |rows| self.encode(rows));
+        let leaves = receivers.iter().any(|&to| to != self.rank);
+        let is_near = self.plan.edges[edge].route.is_within_machine();
+        let encode = |rows: &Batch| if is_near { rows.encode() } else { self.encode(rows) };
+        let envelope = |fixed| sent.encode((edge, &receivers, opened), &batch, fixed, encode);
         let mut envelope = fixed.as_ref().filter(|_| leaves).and_then(envelope);
         let is_whole = envelope.is_some() || (fixed.is_some() && !leaves);
         for batch in slices(batch, if is_whole { usize::MAX } else { MAX_FRAME_BYTES.min(self.windows[edge] / 2) }) {
             let mut encoded = envelope.take();
-            for to in receivers.clone() {
+            for &to in &receivers {
                 let (bytes, rows) = if to == self.rank && !self.is_relayed_broadcast(edge) {
                     ((whole_bytes * batch.rows()).div_ceil(whole_rows), Rows::Batch(batch.clone()))
                 } else {
-                    let encoded = encoded.get_or_insert_with(|| self.encode(&batch));
+                    let encoded = encoded.get_or_insert_with(|| encode(&batch));
                     (encoded.len(), Rows::Encoded(encoded.clone()))
                 };
                 parcels.push(Parcel { edge, to, data: Data { part, bytes, rows } });
@@ -267,6 +312,8 @@ impl Topology {
             Route::Local => from == to,
             Route::Coordinator => to == self.coordinator,
             Route::Hash(_) | Route::Ask(_) | Route::Answer | Route::Broadcast => true,
+            Route::Combine(_) | Route::Neighbours => self.machines.are_neighbours(from, to),
+            Route::Machines => self.machines.serves(to, from),
         };
         is_routed && is_on(self.plan.stages[edge.from].placement, from) && is_on(self.placement(edge.to), to)
     }
@@ -291,8 +338,17 @@ impl Topology {
         }
     }
 
+    /// The most channels of an edge that end at one worker. Unless it goes by machine, that is the coordinator.
+    fn most_channels(&self, edge: EdgeId) -> usize {
+        match self.plan.edges[edge].route {
+            Route::Combine(_) | Route::Neighbours => self.machines.most_neighbours(),
+            Route::Machines => self.machines.most_served(),
+            _ => (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator)).count(),
+        }
+    }
+
     /// Each edge of a scope gets an equal part of the credit, and each of its channels an equal part of that. This goes
-    /// by the coordinator, which has the most channels, so that both ends of a channel come to the same window.
+    /// by the worker that has the most channels, so that both ends of a channel come to the same window.
     ///
     /// A part is left over for each sink. Its rows wait at their receivers too, though on no channel.
     fn share_out_credit(&self, tuning: &Tuning) -> Vec<usize> {
@@ -300,10 +356,9 @@ impl Topology {
         let has_part = |edge| !self.is_free(edge) || self.is_shipped(edge);
         let window = |edge: EdgeId| {
             let rivals = edges.clone().filter(|&other| self.scope(other) == self.scope(edge) && has_part(other));
-            let channels = (0..self.workers).filter(|&from| self.has_channel(edge, from, self.coordinator));
             let least = tuning.min_window_bytes * self.widening(edge);
             let room = (self.plan.sizing.table_bytes as usize / ROOM_DIVISOR).max(LEAST_ROOM_BYTES);
-            window_bytes(tuning.credit_bytes, least, room, rivals.count() * channels.count())
+            window_bytes(tuning.credit_bytes, least, room, rivals.count() * self.most_channels(edge))
         };
         edges.clone().map(window).collect()
     }

@@ -261,6 +261,7 @@ fn try_later_plan(graph: &Graph) {
         shards: MOST_WORKERS,
         threads: 1,
         is_loopback: false,
+        neighbours: 0,
         quiet_bytes: Tuning::default().relayed_bytes(MOST_WORKERS),
         all_rule_columns: true,
         all_tie_breakers: true,

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Result,
-    aggregate::{Phase, STREAMED_GROUPS},
+    aggregate::STREAMED_GROUPS,
     key_cache::{Entries, Reservation},
     keys::run_starts,
     lane::Downstream,
@@ -127,7 +127,7 @@ impl Learning {
             let routing = spec.routing.as_ref()?;
             // Only a sender gains from batches that are too small for other operators.
             let are_many = keys.rows() >= PIECE_ROWS * routing.destinations(next);
-            let are_sent_apart = spec.plain.phase == Phase::Partial && !routing.has_bundles(next);
+            let are_sent_apart = spec.plain.phase.gives_states() && !routing.has_bundles(next);
             (are_sent_apart || are_many).then(|| routing.targets(keys, next))
         })?);
         let mut totals = Totals::new(spec.clone(), numbering.clone(), next)?;

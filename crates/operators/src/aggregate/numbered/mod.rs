@@ -19,7 +19,7 @@ use self::{
     learning::{Learned, Learning},
     totals::{Rows, Totals},
 };
-use super::{Aggregate, Phase};
+use super::Aggregate;
 use crate::{
     Result,
     keys::Codes,
@@ -48,7 +48,7 @@ impl FixedAggregate {
         let lineage =
             spec.key.lineage(first).filter(|lineage| lineage.is_dense() && Layers::of(first.columns()).is_none())?;
         let has_few = || Codes::of(lineage.bases(), lineage.base_rows()).is_some_and(|codes| codes.count <= FEW_GROUPS);
-        if spec.plain.phase != Phase::Merge && !spec.plain.is_streaming && has_few() {
+        if !spec.plain.phase.takes_states() && !spec.plain.is_streaming && has_few() {
             return None;
         }
         let mode = match entries.get::<Learned>(entries.lane as u128) {
@@ -138,7 +138,7 @@ impl Numbered {
             Mode::Using(_, totals) => totals.take(),
             Mode::Learning(learning) => learning.number(next)?,
         };
-        let (mut others, is_partial) = (self.others.take(), self.spec.plain.phase == Phase::Partial);
+        let (mut others, is_partial) = (self.others.take(), self.spec.plain.phase.gives_states());
         let wants_states = is_partial || others.is_some();
         for groups in totals.map_or(Ok(Vec::new()), |totals| totals.finish(wants_states, next.iteration))? {
             match others.as_mut().filter(|_| !is_partial) {

@@ -38,7 +38,7 @@ impl NumberedSpec {
         let (fixed, varying) = calls.partition(|call| pipe.reuse.fixed_calls.contains(call));
         Self {
             key: match plain.phase {
-                Phase::Merge => Computed::columns((0..keys.len()).collect()),
+                Phase::PartialMerge | Phase::Merge => Computed::columns((0..keys.len()).collect()),
                 Phase::Whole | Phase::Partial => Computed::new(keys, plain.kernels),
             },
             fixed: Calls::new(&plain, fixed),
@@ -52,7 +52,7 @@ impl NumberedSpec {
 
 impl Calls {
     fn new(spec: &AggregateSpec, positions: Vec<usize>) -> Self {
-        if spec.phase == Phase::Merge {
+        if spec.phase.takes_states() {
             let widths: Vec<usize> = spec.calls(0).iter().map(Call::width).collect();
             let start = |call: usize| spec.aggregation.keys.len() + widths[..call].iter().sum::<usize>();
             let arguments =

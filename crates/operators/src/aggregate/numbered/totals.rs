@@ -108,7 +108,7 @@ impl Totals {
                 return Ok(());
             }
         }
-        let are_plain = spec.plain.phase != Phase::Merge && varying.iter().all(|values| values.nulls().is_none());
+        let are_plain = !spec.plain.phase.takes_states() && varying.iter().all(|values| values.nulls().is_none());
         let is_counted_later = are_plain && lineage.is_whole() && self.varying.iter().any(Call::counts_every_row);
         self.varying.iter_mut().for_each(|call| call.put_off_counting(is_counted_later));
         self.uncounted.extend(is_counted_later.then(|| rows.clone()));
@@ -140,8 +140,7 @@ impl Totals {
             self.varying.iter_mut().for_each(|call| call.catch_up_counting(&sizes));
         }
         // What is remembered is in the form that the operator usually gives.
-        let digest =
-            self.digests.take().map(in_any_order).filter(|_| wants_states == (spec.plain.phase == Phase::Partial));
+        let digest = self.digests.take().map(in_any_order).filter(|_| wants_states == spec.plain.phase.gives_states());
         let known = numbering.fixed_results.get().filter(|known| Some(known.digest) == digest);
         let mut seen = known.and_then(|known| known.seen.clone());
         if known.is_none() {
@@ -199,7 +198,7 @@ fn update<'a>(
         }
     }
     match phase {
-        Phase::Merge => {
+        Phase::PartialMerge | Phase::Merge => {
             calls.iter_mut().zip(values).try_for_each(|(call, state)| call.merge(grouping, seen.len(), state))
         }
         Phase::Whole | Phase::Partial => Call::update_all(calls, grouping, seen.len(), values.into_iter()),
