@@ -112,7 +112,7 @@ pub struct Config {
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
     pub trace: bool,
     /// How the planner places rows: `cheapest` by its cost model, `shuffle` as if no table were small, `fetch` by key
-    /// wherever a join can, or at random from a seed, which is a number
+    /// wherever a join can, by `machines` wherever the loop can, or at random from a seed, which is a number
     #[arg(long, env = "BATON_STRATEGY", default_value = "cheapest", help_heading = EXPERIMENTS)]
     strategy: Strategy,
     /// The optimizer's rewrite rules to leave out, with commas between their names; or `all`; or `random`, for a half

@@ -48,8 +48,7 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 /// The same, for a run that may have been through a [`replan`].
 pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     let rewritten = Rewritten::new(&graph, sizing);
-    let facts = rewritten.shaped_by(&replan.shaping).counted(&replan.counts);
-    let layout = layout::lay_out(&facts, sizing, &replan.picks);
+    let (facts, layout, _) = rewritten.laid_out(&replan);
     let mut plan = Plan { replan, ..cut::cut(graph, sizing, &facts, &layout) };
     rewritten.finish(&mut plan);
     plan.validate();

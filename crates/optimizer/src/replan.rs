@@ -13,7 +13,7 @@ use crate::{
     rules::Rewritten,
 };
 
-/// The rest of the run must be priced at no more than this part of what it is now. Prices are rough.
+/// The rest of the run must be priced at no more than this part of what it is now, apart from what no plan avoids. Prices are rough.
 const MOST_PRICE_RATIO: f64 = 0.75;
 /// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the coordinator
 /// calls.
@@ -51,8 +51,7 @@ pub struct Improvement {
 /// counters.
 pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replanning) -> Option<Improvement> {
     let rewritten = Rewritten::new(&plan.graph, plan.sizing);
-    let present = rewritten.shaped_by(&plan.replan.shaping).counted(&plan.replan.counts);
-    let layout = layout::lay_out(&present, plan.sizing, &plan.replan.picks);
+    let (present, layout, declines) = rewritten.laid_out(&plan.replan);
 
     let (mut counts, mut samples, mut traffic) = (Counts::new(), Samples::new(), plan.replan.traffic.clone());
     for (row_counter, count) in plan.row_counters.iter().zip(shown) {
@@ -67,27 +66,29 @@ pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
     // No one knows when `until` will hold.
     let iterations = (if plan.graph.until.is_some() { iterations / 2 } else { iterations }).min(HORIZON_ITERATIONS);
     let outlook = Outlook { sizing: plan.sizing, iterations, traffic: &traffic };
-    let (present, reshaped) = (present.counted(&counts), rewritten.shaped_by(&counts).counted(&counts));
-    let [present, reshaped] = [present, reshaped].map(|facts| facts.sampled(&samples));
+    let present = present.counted(&counts).sampled(&samples);
     let going_on = Present::new(&present, &layout, outlook);
-    let mut proposals = vec![(going_on.propose(&present), &plan.replan.shaping)];
-    if reshaped.names != present.names {
-        proposals.push((going_on.propose(&reshaped), &counts));
-    }
-    let (Proposal { picks, price }, shaping) = proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
+    let mut proposals = vec![(going_on.propose(&present), &plan.replan.shaping, declines)];
+    let reshaped = rewritten.shapes(&counts).into_iter().filter(|(facts, _)| facts.names != present.names);
+    let reshaped =
+        Vec::from_iter(reshaped.map(|(facts, declines)| (facts.counted(&counts).sampled(&samples), declines)));
+    proposals.extend(reshaped.iter().map(|(facts, declines)| (going_on.propose(facts), &counts, *declines)));
+    let (Proposal { picks, price }, shaping, declines_priced_rules) =
+        proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
     let (present_price, shaping) = (going_on.price(), shaping.clone());
 
     let least_gain =
         (EPOCH + EPOCH_PER_WORKER * plan.sizing.workers as f64).max(LEAST_ITERATION_GAIN * iterations as f64);
+    let avoidable = present_price - going_on.unavoidable();
     let pays = match replanning {
         Replanning::Never => false,
-        Replanning::IfItPays => price <= present_price * MOST_PRICE_RATIO && present_price - price >= least_gain,
+        Replanning::IfItPays => present_price - price >= least_gain.max(avoidable * (1.0 - MOST_PRICE_RATIO)),
         Replanning::Eagerly => price < present_price,
     };
     let percent = 100.0 * price / present_price;
     pays.then(|| Improvement {
         reason: format!("{}; the rest of the run is priced at {percent:.0}% of what it was", surprise(plan, shown)),
-        replan: Replan { counts, shaping, traffic, picks },
+        replan: Replan { counts, shaping, traffic, picks, declines_priced_rules },
     })
 }
 

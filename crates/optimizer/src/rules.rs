@@ -1,8 +1,14 @@
 //! Every rewrite rule, in the order in which they run. The comment on each says why it has that place.
 
-use baton_plan::{Counts, Graph, Plan, Sizing};
+use baton_plan::{Counts, Graph, Plan, Replan, Sizing, Strategy};
 
-use crate::{analysis::Facts, reuse::*, rewrite::*, switches::DisabledRules};
+use crate::{
+    analysis::Facts,
+    layout::{self, Choice},
+    reuse::*,
+    rewrite::*,
+    switches::DisabledRules,
+};
 
 /// A rewrite, and when it is made.
 pub(crate) struct Rule {
@@ -33,6 +39,8 @@ enum Apply {
     Moves(fn(Graph, bool) -> Graph),
     /// It goes by sizes, so each replan decides anew. These rules run last, when each node has its scope.
     Sized(fn(Facts, Sizing) -> Facts),
+    /// Likewise, but it only proposes: the cost model prices the run with it and without.
+    Priced(fn(Facts, Sizing) -> Facts),
     /// It leaves the graph alone, and gives the layout one more choice.
     Layout,
     /// It changes the stages that the graph has been cut into.
@@ -105,7 +113,7 @@ pub(crate) const RULES: &[Rule] = {
         // It undoes some of push-down, where sizes show that this pays.
         rule("look-up-carried-rows", Enabled, Sized(carried_joins::look_up_carried_rows)),
         // Before range buckets, as it looks for whole windows, and leaves them far fewer rows.
-        rule("push-down-top-k", Enabled, Sized(top_k_pushdown::push_down_top_k)),
+        rule("push-down-top-k", Enabled, Priced(top_k_pushdown::push_down_top_k)),
         // Last for the graph, because no other rule understands the many nodes that it makes of one window.
         rule("cut-into-range-buckets", Enabled, Sized(range_buckets::cut_into_range_buckets)),
         rule(FETCH_BY_KEY, Enabled, Layout),
@@ -164,17 +172,43 @@ impl Rewritten {
         let graph = in_turns(&rules).fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
             Apply::Moves(apply) => apply(graph, DisabledRules(sizing.disabled_rules).is_cautious()),
-            Apply::Sized(_) | Apply::Layout | Apply::Stages(_) => graph,
+            Apply::Sized(_) | Apply::Priced(_) | Apply::Layout | Apply::Stages(_) => graph,
         });
         Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
     }
 
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
-    pub fn shaped_by(&self, counts: &Counts) -> Facts {
+    pub fn shaped_by(&self, counts: &Counts, declines_priced_rules: bool) -> Facts {
         in_turns(&self.rules).fold(self.facts.clone(), |facts, rule| match rule {
             Apply::Graph(_) | Apply::Moves(_) | Apply::Layout | Apply::Stages(_) => facts,
-            Apply::Sized(apply) => apply(facts.counted(counts), self.sizing),
+            Apply::Priced(_) if declines_priced_rules => facts,
+            Apply::Sized(apply) | Apply::Priced(apply) => apply(facts.counted(counts), self.sizing),
         })
+    }
+
+    /// The one or two graphs that can be made so, each with whether it declines those rules.
+    pub fn shapes(&self, counts: &Counts) -> Vec<(Facts, bool)> {
+        let mut shapes = vec![(self.shaped_by(counts, false), false)];
+        let is_reshaped = shapes[0].0.names != self.facts.names;
+        let plain = is_reshaped.then(|| self.shaped_by(counts, true)).filter(|plain| plain.names != shapes[0].0.names);
+        shapes.extend(plain.map(|plain| (plain, true)));
+        shapes
+    }
+
+    /// The graph that a plan is cut from, and its layout. Unless a replan has chosen them, they are the cheapest.
+    pub fn laid_out(&self, replan: &Replan) -> (Facts, Vec<Choice>, bool) {
+        let shapes = match replan.picks.is_empty() && !matches!(self.sizing.strategy, Strategy::Random(_)) {
+            true => self.shapes(&replan.shaping),
+            false => {
+                vec![(self.shaped_by(&replan.shaping, replan.declines_priced_rules), replan.declines_priced_rules)]
+            }
+        };
+        let lay_out = |(facts, declines): (Facts, bool)| {
+            let facts = facts.counted(&replan.counts);
+            let (layout, price) = layout::lay_out(&facts, self.sizing, &replan.picks);
+            (price, (facts, layout, declines))
+        };
+        shapes.into_iter().map(lay_out).min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a shape").1
     }
 
     /// Applies the rules for stages.

@@ -39,4 +39,7 @@ pub struct Replan {
     /// For each node, which of its choices it takes. The search for them depends on the plan before, which a new worker
     /// has never seen.
     pub picks: Vec<usize>,
+    /// Whether the graph that those are for does without the rewrites that must pay their way.
+    #[serde(default)]
+    pub declines_priced_rules: bool,
 }

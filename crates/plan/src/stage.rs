@@ -78,6 +78,8 @@ pub enum Strategy {
     Fetch,
     /// By chance, from this seed.
     Random(u64),
+    /// Goes by machine wherever it can.
+    Machines,
 }
 
 impl FromStr for Strategy {
@@ -88,10 +90,11 @@ impl FromStr for Strategy {
             "cheapest" => Ok(Self::Cheapest),
             "shuffle" => Ok(Self::Shuffle),
             "fetch" => Ok(Self::Fetch),
+            "machines" => Ok(Self::Machines),
             seed => seed
                 .parse()
                 .map(Self::Random)
-                .map_err(|_| format!("`{text}` is not `cheapest`, `fetch`, `shuffle` or a seed")),
+                .map_err(|_| format!("`{text}` is not `machines`, `cheapest`, `fetch`, `shuffle` or a seed")),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{Counts, NodeId, Relation, Scope};
+use baton_plan::{Counts, Graph, NodeId, Relation, Scope};
 
 use super::{
     Facts, Name,
@@ -21,6 +21,18 @@ pub(super) struct Known {
     pub values: BTreeMap<(NodeId, usize), f64>,
 }
 
+/// By node: whether its rows lead only to a filter that is known to get hardly any. A rewrite keeps such a branch for the
+/// rare version in which its short cut fails. It is estimated, and laid out, for that version.
+pub(super) fn reserves(graph: &Graph) -> Vec<bool> {
+    let mut is_reserve = vec![true; graph.nodes.len()];
+    graph.roots().into_iter().for_each(|root| is_reserve[root] = false);
+    for (id, node) in graph.nodes.iter().enumerate().rev() {
+        is_reserve[id] |= matches!(&node.relation, Relation::Filter(_, it) if it.known_share() == Some(0.0));
+        node.relation.inputs().into_iter().for_each(|input| is_reserve[input] &= is_reserve[id]);
+    }
+    is_reserve
+}
+
 impl Facts {
     /// The same graph, with the estimates that follow from `counts`.
     ///
@@ -30,11 +42,12 @@ impl Facts {
             return self;
         }
         self.is_counted = true;
-        let mut known = Known::default();
-        for node in 0..self.names.len() {
+        let (mut known, reserves) = (Known::default(), reserves(self.graph()));
+        for (node, is_reserve) in reserves.into_iter().enumerate() {
             let count = counts.get(&self.names[node]);
-            let inputs = self.graph().nodes[node].relation.inputs();
-            self.is_idle[node] = count.map_or(inputs.iter().any(|input| self.is_idle[*input]), |rows| *rows == 0);
+            let is_input_counted = |input: &NodeId| counts.contains_key(&self.names[*input]);
+            let is_unknown = !self.graph().nodes[node].relation.inputs().iter().any(is_input_counted);
+            self.is_idle[node] = count.map_or(self.lacks_rows(node) || (is_reserve && is_unknown), |rows| *rows == 0);
             if let Some(rows) = count.filter(|rows| **rows > 0) {
                 self.learn(&mut known, node, *rows as f64);
             }
@@ -46,6 +59,14 @@ impl Facts {
             }
         }
         self
+    }
+
+    /// Whether a node has nothing to work on, as its inputs are idle.
+    pub fn lacks_rows(&self, node: NodeId) -> bool {
+        match &self.graph().nodes[node].relation {
+            Relation::Union(inputs) => inputs.iter().all(|input| self.is_idle[*input]),
+            relation => relation.inputs().into_iter().any(|input| self.is_idle[input]),
+        }
     }
 
     /// The same, knowing how common a value can be in each column that is a copy of a sampled one.

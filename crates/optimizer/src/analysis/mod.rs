@@ -40,7 +40,7 @@ pub(crate) struct Facts {
     pub keys: Vec<BTreeSet<keys::Key>>,
     /// The name of each node.
     pub names: Vec<Name>,
-    /// Whether a node has been counted, and had no rows.
+    /// Whether a node has been counted, and had no rows; or has not, and is expected to have none.
     pub is_idle: Vec<bool>,
     /// Whether the sizes inside the loop follow from counts, and not from guesses alone.
     pub is_counted: bool,
@@ -56,7 +56,7 @@ impl Facts {
             limits,
             keys: keys::key_columns(&scoped.graph),
             names: (0..scoped.scopes.len()).map(|node| node as Name).collect(),
-            is_idle: vec![false; scoped.scopes.len()],
+            is_idle: counted::reserves(&scoped.graph),
             is_counted: false,
             scoped,
         }

@@ -105,8 +105,7 @@ impl Chooser<'_> {
     }
 
     fn row_by_row(&self, input: NodeId, spread: Spread) -> Vec<Choice> {
-        let steps: usize = self.facts.graph().nodes[self.node].relation.exprs().into_iter().map(Expr::effort).sum();
-        let cost = self.prices.work(&spread, self.facts.estimates[input].rows * steps as f64 * cost::STEP);
+        let cost = self.prices.work(&spread, row_work(self.facts, self.node, input));
         vec![Choice::new(Method::moving(vec![Move::Stay]), spread, cost)]
     }
 
@@ -290,6 +289,12 @@ impl Chooser<'_> {
         };
         vec![Choice::new(Method::moving(vec![Move::Stay; inputs.len()]), spread, 0.0)]
     }
+}
+
+/// The time that a node's expressions take for all rows of its `input`.
+pub(super) fn row_work(facts: &Facts, node: NodeId, input: NodeId) -> f64 {
+    let steps: usize = facts.graph().nodes[node].relation.exprs().into_iter().map(Expr::effort).sum();
+    facts.estimates[input].rows * steps as f64 * cost::STEP
 }
 
 /// The time, in each iteration, to take the results where they are wanted.

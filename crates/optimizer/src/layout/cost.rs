@@ -75,6 +75,10 @@ pub(super) const CROWDED_ROWS_PER_KEY: f64 = 64.0;
 /// The share of the rows that one value of a category may have, however many values there are.
 const HOT_SHARE: f64 = 0.3;
 
+/// How much the mean lane counts, beside the busiest. Lanes that a hot key leaves idle serve other versions and other
+/// runs, so a plan that keeps them all busy is not as good as one that is as quick without.
+const MEAN_WEIGHT: f64 = 0.5;
+
 /// Prices work on one cluster.
 pub(super) struct Prices {
     /// How many workers there are.
@@ -147,7 +151,8 @@ impl Prices {
 
     /// Spending `nanoseconds` in all, on rows that are spread in this way.
     pub fn work(&self, spread: &Spread, nanoseconds: f64) -> f64 {
-        nanoseconds * share(spread, self.lanes(spread))
+        let lanes = self.lanes(spread);
+        nanoseconds * (share(spread, lanes) * (1.0 - MEAN_WEIGHT) + MEAN_WEIGHT / lanes)
     }
 
     /// Taking rows from one place to another.
@@ -159,6 +164,11 @@ impl Prices {
         let network = self.relayed(load, from, how, to).unwrap_or_else(|| self.direct(load, from, how, to));
         let time = STAGE + (self.markers(from, how) + network) / self.threads + self.work(from, load.rows * SENT_ROW);
         if to.is_one_lane() && bytes > self.most_gathered_bytes { time * OUT_OF_MEMORY } else { time }
+    }
+
+    /// A move that has no rows.
+    pub fn idling(&self, from: &Spread, how: &Move) -> f64 {
+        self.moving(Load { rows: 0.0, row_bytes: 0.0 }, from, how, &Spread::Scattered)
     }
 
     /// How many there are.

@@ -2,8 +2,9 @@
 //!
 //! Each node offers its [`Choice`]s, given where its inputs are, and takes the cheapest. That is short-sighted: to
 //! shard a prepared table costs something now, and pays only in a later join. So each other choice is then tried in
-//! turn, and kept if the whole run becomes cheaper.
+//! turn, and kept if the whole run becomes cheaper. That in turn misses what takes two changes, and `beam.rs` looks for those.
 
+mod beam;
 mod choices;
 pub(crate) mod cost;
 mod fetch;
@@ -24,6 +25,14 @@ use crate::analysis::Facts;
 
 /// How many nodes the search may place before it settles for what it has; some tens of milliseconds.
 const SEARCH_BUDGET: usize = 50_000;
+
+/// A run that is priced lower is not worth a second search.
+const LEAST_SEARCHED_PRICE: f64 = 100e6;
+/// Nor is a graph of more nodes, for which it would take too long.
+const MOST_SEARCHED_NODES: usize = 500;
+/// The layout of that search is taken at this part of the first one's price. Prices are rough, and a search is drawn to
+/// their errors.
+const SECOND_SEARCH_RATIO: f64 = 0.85;
 
 /// One way to run a node.
 #[derive(Clone, Debug)]
@@ -77,13 +86,16 @@ impl Choice {
     }
 }
 
-/// The choice for each node: as in `picks`, if the run has been replanned.
-pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Choice> {
+/// The choice for each node, and the price of the whole run. They are as in `picks`, if the run has been replanned.
+pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> (Vec<Choice>, f64) {
     let unknown = Traffic::default();
     let (search, count) = (Search::new(facts, sizing, &unknown), facts.graph().nodes.len());
-    match sizing.strategy {
+    let layout = match sizing.strategy {
         _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
-        Strategy::Cheapest => search.with_best_preparation(search.cheapest(vec![None; count])),
+        Strategy::Cheapest => {
+            let unpinned = vec![None; count];
+            search.or_far_cheaper(search.with_best_preparation(search.cheapest(unpinned.clone())), &unpinned)
+        }
         Strategy::Shuffle => search.complete(Vec::new(), |_, choices| {
             let is_hashed = |choice: &Choice| matches!(choice.spread, Spread::Sharded(_));
             cheapest(choices, |choice| (!is_hashed(choice), choice.cost))
@@ -91,10 +103,15 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> Vec<Cho
         Strategy::Fetch => search.complete(Vec::new(), |_, choices| {
             cheapest(choices, |choice| (choice.method.fetches.is_none(), choice.cost))
         }),
+        Strategy::Machines => search.complete(Vec::new(), |_, choices| {
+            cheapest(choices, |choice| ((!choice.method.is_by_machine, choice.spread.is_one_lane()), choice.cost))
+        }),
         Strategy::Random(seed) => search.complete(Vec::new(), |node, choices| {
             (xxh3_64_with_seed(&(node as u64).to_le_bytes(), seed) % choices.len() as u64) as usize
         }),
-    }
+    };
+    let price = search.total(&layout);
+    (layout, price)
 }
 
 struct Search<'a> {
@@ -138,6 +155,16 @@ impl<'a> Search<'a> {
         best
     }
 
+    /// What has been `found`, unless the beam search does clearly better with these nodes `pinned`.
+    fn or_far_cheaper(&self, found: Vec<Choice>, pinned: &[Option<Method>]) -> Vec<Choice> {
+        let price = self.total(&found);
+        if price < LEAST_SEARCHED_PRICE || found.len() > MOST_SEARCHED_NODES {
+            return found;
+        }
+        let other = self.with_pins(Vec::new(), &self.beam(pinned));
+        if self.total(&other) < price * SECOND_SEARCH_RATIO { other } else { found }
+    }
+
     /// The search may have kept a costly choice before the loop only because a good one in the loop followed from it. So
     /// the loop is held as it is, and what comes before it is placed afresh.
     fn with_best_preparation(&self, found: Vec<Choice>) -> Vec<Choice> {
@@ -176,9 +203,34 @@ impl<'a> Search<'a> {
             return self.rest(underway, placed);
         }
         let iterations = self.facts.graph().iterations as f64;
-        let times = |node: NodeId| if self.facts.scoped.scopes[node] == Scope::Once { 1.0 } else { iterations };
-        let nodes: f64 = placed.iter().enumerate().map(|(node, choice)| choice.cost * times(node)).sum();
+        let nodes: f64 = placed.iter().enumerate().map(|(node, choice)| self.time(node, placed, choice)).sum();
         nodes + choices::deliveries(self.facts, &self.prices, placed) * iterations
+    }
+
+    /// The time of one node in a whole run, after the nodes that have been `placed`.
+    fn time(&self, node: NodeId, placed: &[Choice], choice: &Choice) -> f64 {
+        match self.facts.scoped.scopes[node] {
+            Scope::Once => choice.cost,
+            _ => self.in_loop(node, placed, (&choice.method, choice.cost), self.facts.graph().iterations as f64),
+        }
+    }
+
+    /// The time of a node that takes `cost` whenever it has rows. One that is idle is taken to have them once, but its
+    /// markers go round in every iteration.
+    fn in_loop(&self, node: NodeId, placed: &[Choice], (method, cost): (&Method, f64), iterations: f64) -> f64 {
+        if !self.is_idle(node) {
+            return cost * iterations;
+        }
+        let inputs = self.facts.graph().nodes[node].relation.inputs();
+        let is_in_loop = |(input, _): &(&NodeId, &Move)| self.facts.scoped.prepared(**input).is_none();
+        let moves = inputs.iter().zip(&method.moves).filter(is_in_loop);
+        let markers: f64 = moves.map(|(input, how)| self.prices.idling(&placed[*input].spread, how)).sum();
+        let asking = 2.0 * self.prices.idling(&Spread::Scattered, &Move::Hash(Vec::new()));
+        cost + (markers + if method.asks_by.is_some() { asking } else { 0.0 }) * iterations
+    }
+
+    fn is_idle(&self, node: NodeId) -> bool {
+        self.facts.lacks_rows(node)
     }
 }
 

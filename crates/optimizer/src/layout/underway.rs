@@ -54,13 +54,27 @@ impl<'a> Present<'a> {
         search.total(&search.with_pins(Vec::new(), &self.methods_in(self.facts)))
     }
 
+    /// The part of that which no plan avoids: the work on single rows, evenly spread. Where rows are skipped, most of it
+    /// is not even done.
+    pub fn unavoidable(&self) -> f64 {
+        let (search, nodes) = (self.search(self.facts), &self.facts.graph().nodes);
+        let work = |node: NodeId| match &nodes[node].relation {
+            _ if self.facts.scoped.scopes[node] != Scope::EachVersion || search.is_idle(node) => 0.0,
+            Relation::Project(input, _) | Relation::Filter(input, _) => choices::row_work(self.facts, node, *input),
+            _ => 0.0,
+        };
+        search.prices.work(&Spread::Scattered, (0..nodes.len()).map(work).sum()) * self.outlook.iterations as f64
+    }
+
     /// The best layout for `next`, which has the same counts, and differs only where a rewrite goes by sizes.
     pub fn propose(&self, next: &Facts) -> Proposal {
         let (search, methods) = (self.search(next), self.methods_in(next));
         // One change at a time does not lead from every layout to the best, so the search also starts afresh.
         let fixed = methods.iter().enumerate().map(|(node, method)| method.clone().filter(|_| search.is_fixed(node)));
-        let found = [fixed.collect(), methods].map(|pinned| search.cheapest(pinned));
-        let best = found.iter().min_by(|a, b| search.total(a).total_cmp(&search.total(b))).expect("there are two");
+        let fixed = Vec::from_iter(fixed);
+        let found = [fixed.clone(), methods].map(|pinned| search.cheapest(pinned));
+        let best = found.into_iter().min_by(|a, b| search.total(a).total_cmp(&search.total(b))).expect("there are two");
+        let best = &search.or_far_cheaper(best, &fixed);
         let pick = |node| search.choices(node, best).iter().position(|choice| choice.method == best[node].method);
         Proposal {
             picks: (0..best.len()).map(|node| pick(node).expect("it was chosen from these")).collect(),
@@ -92,7 +106,7 @@ fn readers(facts: &Facts) -> Vec<(NodeId, usize, NodeId)> {
 impl Search<'_> {
     /// Whether the node has to stay as it is: it has run already, or nothing is known of its rows.
     pub(super) fn is_fixed(&self, node: NodeId) -> bool {
-        self.underway.is_some() && (self.facts.scoped.scopes[node] == Scope::Once || self.is_idle(node))
+        self.is_idle(node) || (self.underway.is_some() && self.facts.scoped.scopes[node] == Scope::Once)
     }
 
     /// Whether a choice has prepared rows moved, whose handover is pinned to a sharding. To move them always looks cheap,
@@ -104,10 +118,6 @@ impl Search<'_> {
                 && choice.method.moves[side] != Move::Stay
                 && pinned[handover].as_ref().is_some_and(|method| matches!(method.moves[0], Move::Hash(_)))
         })
-    }
-
-    fn is_idle(&self, node: NodeId) -> bool {
-        self.facts.graph().nodes[node].relation.inputs().into_iter().any(|input| self.facts.is_idle[input])
     }
 
     /// The time from now to the end of the run.
@@ -123,7 +133,7 @@ impl Search<'_> {
                 time += if is_redone[node] { choice.cost + self.decoding(node) } else { 0.0 };
                 continue;
             }
-            time += (choice.cost - choice.amortised) * if self.is_idle(node) { 1.0 } else { iterations };
+            time += self.in_loop(node, placed, (&choice.method, choice.cost - choice.amortised), iterations);
             if underway.methods[node].as_ref() != Some(&choice.method) {
                 time += choice.amortised * facts.graph().iterations as f64;
             }

@@ -108,6 +108,40 @@ fn on_ten_billion_claims_no_example_broadcasts_rows_in_the_loop() {
 }
 
 #[test]
+fn rings_on_a_fleet_of_either_shape_sends_by_machine_and_on_one_host_does_not() {
+    let rings = |claims, sizing| plan(compile(&example("rings"), claims), sizing);
+    let has = |plan: &Plan, test: fn(&Route) -> bool| exchanges(plan).into_iter().any(test);
+    for (workers, threads) in [(50, 8), (400, 1)] {
+        let neighbours = 8 / threads - 1;
+        let plan =
+            rings(10_000_000_000, Sizing { threads, neighbours, quiet_bytes: Some(16 << 10), ..sizing(workers) });
+        assert!(has(&plan, |route| matches!(route, Route::Combine(_))), "{plan}");
+        assert_eq!(has(&plan, |route| *route == Route::Machines), threads == 1, "{plan}");
+    }
+    let plan = rings(10_000_000, Sizing { threads: 4, neighbours: 3, is_loopback: true, ..sizing(4) });
+    assert!(!has(&plan, |route| !route.is_all_to_all()), "{plan}");
+}
+
+#[test]
+fn rings_keeps_its_links_by_policy_also_where_that_pays_only_together_with_a_broadcast() {
+    let few = example("rings").replace("iterations: 150", "iterations: 20");
+    for (claims, workers) in [(32_000_000, 64), (1_000_000_000, 64), (10_000_000_000, 400)] {
+        let sizing = Sizing { threads: 1, neighbours: 7, quiet_bytes: Some(16 << 10), ..sizing(workers) };
+        let plan = plan(compile(&few, claims), sizing).to_string();
+        assert_eq!(plan.lines().filter(|line| line.contains("> stage") && line.contains("by policy_id")).count(), 1);
+    }
+}
+
+#[test]
+fn clearinghouse_on_many_workers_with_few_rows_each_does_not_buy_even_lanes_with_many_exchanges() {
+    for workers in [16, 25, 32] {
+        let sizing = Sizing { threads: 1, is_loopback: true, ..sizing(workers) };
+        let plan = plan(compile(&example("clearinghouse"), 10_000_000), sizing);
+        assert_eq!(exchanges(&plan).len(), 1, "{plan}");
+    }
+}
+
+#[test]
 fn rings_keeps_its_links_by_policy() {
     let plan = usual_plan(&example("rings"));
     let hashed: Vec<_> = plan

@@ -1,7 +1,7 @@
 //! What replanning makes of counted rows.
 
 use baton_optimizer::{DisabledRules, Replanning, plan, replan, replanned};
-use baton_plan::{Count, Plan, Replan, Route, RowCounter, Scope, Site, Sizing, Strategy};
+use baton_plan::{Count, Plan, Replan, Route, RowCounter, Scope, Site, Sizing, Strategy, Subject};
 
 use super::{compile, example, sizing, usual_plan};
 
@@ -10,10 +10,11 @@ const EXAMPLES: [&str; 7] = ["calibrate", "rings", "daily", "offices", "bursts",
 /// Nearly all policies are `good`, where the first plan expects one in twenty.
 const TRUSTED: &str = include_str!("../../../../bench/workflows/trusted.yaml");
 
-/// Its plan with the join where it is written, inside the loop.
+/// Its plan with the join where it is written, inside the loop. It is made for too few iterations to shard the claims by
+/// provider, as a plan for many does at once.
 fn trusted(sizing: Sizing) -> Plan {
     let disabled_rules = "order-joins".parse::<DisabledRules>().unwrap().into();
-    plan(compile(TRUSTED, 10_000_000), Sizing { disabled_rules, ..sizing })
+    plan(compile(&TRUSTED.replace("iterations: 60", "iterations: 12"), 10_000_000), Sizing { disabled_rules, ..sizing })
 }
 
 /// What the row counters show if each has these `rows`, evenly spread, and the most common value of each sample this
@@ -68,7 +69,8 @@ fn a_small_run_is_never_replanned_and_a_steady_one_once() {
 
 #[test]
 fn claims_are_prepared_anew_only_for_an_even_key_and_enough_iterations() {
-    let plan = trusted(sizing(4));
+    // With fewer workers, one lane that has most rows is as quick as their shuffle, and leaves the others free.
+    let plan = trusted(sizing(6));
     let after =
         |share, iterations| improved(&plan, &shown(&plan, share, times(19.0)), iterations, Replanning::IfItPays);
     assert!(hashes_in_loop(&plan) && !hashes_in_loop(&after(0.01, 58).unwrap()));
@@ -126,13 +128,59 @@ fn rows_that_turn_out_to_be_wide_are_no_longer_sent_to_the_coordinator() {
     assert!(hashes_in_loop(&after(2000.0).unwrap()));
 }
 
+fn pushes_down(plan: &Plan) -> bool {
+    plan.to_string().contains("early_place")
+}
+
+/// The rows that a plan of `calibrate` with top-k pushdown expects, but none from its second copy of the join on.
+fn with_no_short_partition(plan: &Plan) -> Vec<Count> {
+    let node = |counter: &RowCounter| match counter.subject {
+        Subject::Output(node) | Subject::Sent(node, _) | Subject::Hashed(node, _) => node,
+        Subject::Prepared(_) | Subject::Key(..) => 0,
+    };
+    let is_of_copy = |it: &&RowCounter| it.origin.contains("`ranked`") && it.expected_rows > 10_000_000;
+    let outputs = plan.row_counters.iter().filter(|it| matches!(it.subject, Subject::Output(_)));
+    let first = outputs.filter(is_of_copy).map(node).min().unwrap();
+    shown(plan, 0.0, |counter| if node(counter) < first { counter.expected_rows as f64 } else { 0.0 })
+}
+
 #[test]
-fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_can_keep_it() {
-    let pushes_down = |plan: &Plan| plan.to_string().contains("early_place");
-    let first = plan(compile(&example("calibrate"), 1_600_000_000), Sizing { strategy: Strategy::Random(2), ..grid() });
-    let shown = shown(&first, 0.0, |row_counter| row_counter.expected_rows as f64);
-    let next = improved(&first, &shown, 99, Replanning::Eagerly).expect("a random layout can be improved");
-    assert!(pushes_down(&first) && pushes_down(&next));
+fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_keeps_it_unless_partitions_are_short() {
+    let first = plan(compile(&example("calibrate"), 1_600_000_000), Sizing { strategy: Strategy::Shuffle, ..grid() });
+    let after = |shown: &[Count]| improved(&first, shown, 99, Replanning::Eagerly).expect("it shuffles too much");
+    assert!(pushes_down(&first) && pushes_down(&after(&with_no_short_partition(&first))));
+    assert!(!pushes_down(&after(&shown(&first, 0.0, |row_counter| row_counter.expected_rows as f64))));
+}
+
+#[test]
+fn calibrate_on_billions_of_claims_joins_top_k_candidates_at_every_width() {
+    let graph = compile(&example("calibrate"), 2_400_000_000);
+    for workers in [2, 6, 12, 18, 25, 32, 40, 47, 48, 50] {
+        let quiet_bytes = (workers >= 48).then_some(16 << 10);
+        assert!(pushes_down(&plan(graph.clone(), Sizing { quiet_bytes, ..sizing(workers) })), "{workers} workers");
+    }
+}
+
+#[test]
+fn a_broadcast_is_left_if_it_has_far_more_rows_than_was_guessed_however_much_other_work_there_is() {
+    let terms = Vec::from_iter((2..60).map(|by| format!("(day + $iteration) % {by}"))).join(" + ");
+    let workflow = format!(
+        "name: test\ninputs: {{claims: claims/}}\nloop: {{iterations: 100}}\nsteps:\n  \
+         odd: SELECT claim_id, (day + $iteration) % 100 AS team FROM claims WHERE {terms} = 7\n  \
+         teams: SELECT team, count(*) AS members FROM odd GROUP BY team\n  \
+         out: SELECT sum(members + claim_id) AS total FROM odd JOIN teams USING (team)\nsinks: {{out: {{from: out}}}}"
+    );
+    let broadcasts = |plan: &Plan| plan.edges.iter().any(|edge| edge.route == Route::Broadcast);
+    let first = plan(compile(&workflow, 2_400_000_000), sizing(25));
+    let after = |teams: f64| {
+        let rows = |counter: &RowCounter| match counter.expected_rows {
+            100 => teams,
+            rows => (rows as f64).min(if matches!(counter.site, Site::Table(_)) { f64::MAX } else { 2e7 }),
+        };
+        improved(&first, &shown(&first, 0.0, rows), 99, Replanning::IfItPays)
+    };
+    assert!(broadcasts(&first) && after(100.0).is_none(), "{first}");
+    assert!(!broadcasts(&after(5e6).unwrap()));
 }
 
 #[test]

@@ -116,6 +116,10 @@ const OPTIONAL: &[(&str, &str)] = &[
          out: SELECT sum(n) AS x FROM claims JOIN means USING (provider_id) WHERE day > mean",
     ),
     ("stream-sorted-groups", "out: SELECT count(*) AS x FROM claims GROUP BY policy_id, day // $iteration"),
+    (
+        "exchange-by-machine",
+        "out: SELECT max(day * $iteration) AS x FROM claims GROUP BY (policy_id + $iteration) % 200000",
+    ),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::analysis::Facts;
 
-/// Joins only the top-k candidates wherever that is likely to pay; or, to test it, wherever it can be done. No error is
+/// Joins only the top-k candidates wherever that may pay, which the cost model then decides; or, to test it, wherever it can be done. No error is
 /// lost or added, so this rewrite may go by the size of the worker group.
 pub(crate) fn push_down_top_k(facts: Facts, sizing: Sizing) -> Facts {
     let is_forced = matches!(sizing.strategy, Strategy::Random(seed) if seed % 4 >= 2);

@@ -6,14 +6,9 @@ use super::totals::Totals;
 use crate::analysis::Facts;
 
 /// A smaller table is joined in less time than the further stages take. See journal/top-k-pushdown.md.
-const LEAST_JOINED_ROWS: f64 = 100_000.0;
-/// Every lane sends its own top-k candidates, so they must be a very small part of its rows.
-const LEAST_ROWS_PER_TOP_K_CANDIDATE: f64 = 100.0;
-/// In a grid the whole join costs more, as nearly every row has a key of its own on its worker and crosses the network
-/// twice. The candidates cost less, as relays drop most.
-const LEAST_ROWS_PER_RELAYED_CANDIDATE: f64 = 4.0;
-/// The rows that pass a filter may be so many times fewer than is guessed.
-const GUESS_MARGIN: f64 = 5.0;
+const LEAST_JOINED_ROWS: f64 = 20_000.0;
+/// Every lane sends its own top-k candidates. If those are a larger part of its rows, the rewrite is not worth pricing.
+const LEAST_ROWS_PER_TOP_K_CANDIDATE: f64 = 2.0;
 /// Besides twice the limit, as chance alone would often leave a very short queue short.
 const SPARE_TOP_K_CANDIDATES: usize = 10;
 
@@ -45,7 +40,7 @@ pub(super) struct Step {
 }
 
 impl Path {
-    /// For each ranking, the longest path that begins with a join which is worth avoiding.
+    /// For each ranking, the longest path that begins with a join which may be worth avoiding.
     pub fn all(facts: &Facts, sizing: Sizing, is_forced: bool) -> Vec<Option<Self>> {
         let readers = facts.graph().reader_counts();
         (0..readers.len()).map(|ranking| Self::to(ranking, facts, &readers, sizing, is_forced)).collect()
@@ -76,7 +71,7 @@ impl Path {
             let Some(side) = path.descend(facts, node) else { break };
             path.steps.push(Step { side, totals: Totals::joined_by(node, side, facts, readers) });
             let inputs = graph.nodes[node].relation.inputs();
-            if inputs.len() == 2 && (is_forced || path.pays(facts, sizing, inputs[side], inputs[1 - side])) {
+            if inputs.len() == 2 && (is_forced || path.may_pay(facts, sizing, inputs[side], inputs[1 - side])) {
                 best = Some(path.clone());
             }
             node = inputs[side];
@@ -119,18 +114,13 @@ impl Path {
         self.partition_by.iter_mut().chain(self.order_by.iter_mut().map(|key| &mut key.value))
     }
 
-    fn pays(&self, facts: &Facts, sizing: Sizing, base: NodeId, joined: NodeId) -> bool {
+    fn may_pay(&self, facts: &Facts, sizing: Sizing, base: NodeId, joined: NodeId) -> bool {
         let (base, top_k_candidates) = (&facts.estimates[base], self.top_k_candidates as f64);
         // Peers are top-k candidates together, so there must not be crowds of them.
         let places = base.groups(self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.value)));
         let lanes = (sizing.workers * sizing.threads) as f64;
-        let least_rows = match sizing.quiet_bytes {
-            None => LEAST_ROWS_PER_TOP_K_CANDIDATE,
-            Some(_) if facts.is_counted => LEAST_ROWS_PER_RELAYED_CANDIDATE,
-            Some(_) => LEAST_ROWS_PER_RELAYED_CANDIDATE * GUESS_MARGIN,
-        };
         facts.estimates[joined].rows >= LEAST_JOINED_ROWS
-            && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * least_rows
+            && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * LEAST_ROWS_PER_TOP_K_CANDIDATE
             && base.rows <= places * top_k_candidates
     }
 }
