@@ -65,6 +65,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [join-ordering](join-ordering.md): Joins are ordered by cost, and what else TPC-H and TPC-DS showed.
 - [wrong-first-guesses](wrong-first-guesses.md): Why nine workflows had gained nothing: first plans that believed a guess, and partial aggregates that never learnt.
 - [planner](planner.md): Our own planner prices the whole run, and takes out of the loop what it can.
+- [dear-plans](dear-plans.md): Top-k pushdown is priced, idle lanes count, and a beam search finds choices that pay only together.
 - [planning-again](planning-again.md): A run counts its rows, and ends its epoch if another plan is clearly cheaper.
 - [one-optimizer](one-optimizer.md): Rewrites are named rules with switches, and replans count bytes. Why one replan was 2.4 times slower.
 - [errors-as-values](errors-as-values.md): An error fails a run only if it reaches a result, and a second plan finds out whether it does.
@@ -107,6 +108,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [prepared-predicates](prepared-predicates.md): Rules that differ only in their numbers are parsed once.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
 - [large-carried-tables](large-carried-tables.md): Rows that are dear to save are put off until a snapshot pays, and two copies of a table take turns at being updated in place.
+- [exchanges-by-machine](exchanges-by-machine.md): A machine merges its partial groups before it sends them, and is sent a broadcast once.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.
 - [many-groups](many-groups.md): Keys in order need no table, and groups in no order are radix partitioned and grouped in the cache.
 - [settled-rows](settled-rows.md): An iteration runs only the rows whose contribution is in doubt.

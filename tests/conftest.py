@@ -70,7 +70,7 @@ def other_ways(shared_clusters):
     """
     with (
         Cluster(shared_clusters / "shuffling", 4, BATON_STRATEGY="shuffle", **WAVES) as shuffling,
-        Cluster(shared_clusters / "grid", 7, BATON_STRATEGY="3", **GRID, **RANGES) as grid,
+        Cluster(shared_clusters / "grid", 7, "--machines", 3, BATON_STRATEGY="3", **GRID, **RANGES) as grid,
         Cluster(shared_clusters / "spilling", 2, "--memory", "1MiB", BATON_STRATEGY="2") as spilling,
         Cluster(shared_clusters / "plain", 2, BATON_STRATEGY="1", **PLAIN, **RANGES) as plain,
         Cluster(shared_clusters / "fewer-rules", 2, BATON_DISABLED_RULES="random") as fewer_rules,
