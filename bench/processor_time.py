@@ -39,7 +39,7 @@ def run_timed(command):
     return Timed(done, seconds, used_by_children() - used)
 
 
-def cpu_seconds(pid):
+def cpu_seconds(pid: int) -> float:
     """Of a process that is running, by its own clock, which also counts the threads that have ended."""
     clock = ctypes.c_int()
     ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock))
