@@ -1,6 +1,7 @@
-"""Processor time of `predict` against the libraries' own, and of some statistics against DuckDB's.
+"""Processor time of `predict` and `contributions` against the libraries' own, and of some statistics against DuckDB's.
 
-Answers are compared. Baton's time is that of a whole `baton run`. Use `.venv/bin/python bench/analyst.py FOLDER`.
+Answers are compared. Baton's time is that of a whole `baton run`.
+Use `.venv/bin/python bench/analyst.py FOLDER [models|statistics]`.
 """
 
 import json
@@ -23,6 +24,7 @@ import xgboost
 
 BATON = Path(__file__).resolve().parents[1] / "target/release/baton"
 TURNS, FEATURES, SCORED_ROWS, ROWS = 3, 20, 1_000_000, 20_000_000
+EXPLAINED_ROWS = 4096
 
 
 def in_baton(folder: Path, table: str, query: str, models: dict[str, str]) -> tuple[float, float]:
@@ -63,6 +65,20 @@ def models(folder: Path, draw: np.random.Generator) -> None:
     compare("LightGBM", partial(ours, {"m": "light.txt"}), lambda: np.mean(light.predict(rows, num_threads=1)))
     compare("XGBoost", partial(ours, {"m": "extreme.json"}), lambda: extreme.inplace_predict(rows).mean(dtype=float))
 
+    few = rows[:EXPLAINED_ROWS]
+    pq.write_table(pa.table(list(few.T), names), folder / "explained.parquet")
+    query = f"SELECT avg(abs(c)) AS v FROM (SELECT unnest(contributions(m, {', '.join(names)})) AS c FROM t)"
+    ours = partial(in_baton, folder, "explained.parquet", query)
+    for name, file, theirs in [
+        ("LightGBM", "light.txt", lambda: light.predict(few, pred_contrib=True, num_threads=1)),
+        ("XGBoost", "extreme.json", lambda: extreme.predict(xgboost.DMatrix(few), pred_contribs=True)),
+    ]:
+        compare(f"{name}'s contributions", partial(ours, {"m": file}), partial(mean_size, theirs))
+
+
+def mean_size(contributions: Callable[[], Any]) -> Any:
+    return np.abs(contributions()).mean(dtype=float)
+
 
 def in_duckdb(folder: Path, query: str) -> Any:
     return duckdb.execute(f"WITH t AS (FROM '{folder}/t.parquet') {query}").fetchall()[0][0]
@@ -79,4 +95,5 @@ def statistics(folder: Path, draw: np.random.Generator) -> None:
 if __name__ == "__main__":
     Path(sys.argv[1]).mkdir(parents=True, exist_ok=True)
     for part in (models, statistics):
-        part(Path(sys.argv[1]).resolve(), np.random.default_rng(7))
+        if sys.argv[2:] in ([], [part.__name__]):
+            part(Path(sys.argv[1]).resolve(), np.random.default_rng(7))

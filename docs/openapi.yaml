@@ -13,7 +13,7 @@ info:
     another cluster, so a client that lives long should compare them.
 
     If a run reads data that the operator has restricted to groups, every request about it needs a token of those groups,
-    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB, or 12 MiB for new runs and amendments. The server closes a
+    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB, or 12 MiB for new runs, queries and amendments. The server closes a
     connection that has been idle for 30 s. Every request that needs a token is written to the audit log.
 
     In rows, a float that is not a finite number is the text `NaN`, `Infinity` or `-Infinity`.
@@ -671,6 +671,7 @@ components:
         workflow: {type: string, description: "The text of a workflow, whose tables it may read as they are in iteration 1."}
         tables: {type: object, additionalProperties: {type: string}, description: Paths that it may read by these names.}
         params: {type: object, additionalProperties: {type: [boolean, number, string]}, description: "Values for the workflow's `params`."}
+        models: {$ref: "#/components/schemas/SentModels"}
         owner: {type: string, description: A secured cluster goes by the token instead.}
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
     RunStatus:

@@ -15,7 +15,7 @@ import xgboost
 import baton
 from faults.fleet import Fleet, kill, start
 from harness import BATON, Cluster
-from harness.secured import SecuredCluster
+from harness.secured import SecuredCluster, request
 
 DRAW = np.random.default_rng(1)
 ROWS = pd.DataFrame(
@@ -177,3 +177,44 @@ def test_what_cannot_be_sent_is_refused_by_name(cluster, data):
     run.wait(progress=False)
     with pytest.raises(baton.BatonError, match="`gbm` was sent, and has no path"):
         run.fork(1, refresh=["gbm"])
+
+
+def test_a_query_takes_models(data, cluster):
+    one, two, client = trained(3), trained(6), baton.Cluster(cluster.file)
+    one.save_model(data / "one.txt")
+    query, filed = "SELECT predict(gbm) AS p FROM t ORDER BY id", scoring(models={"gbm": "one.txt"})
+    of_step = "SELECT p FROM s ORDER BY id"
+    for rows, model in [
+        (baton.sql(query, models={"gbm": one}, t=ROWS), one),
+        (client.sql(query, models={"gbm": two, "spare": one}, t=ROWS), two),
+        (client.sql(of_step, data, workflow=filed), one),
+        (client.sql(of_step, data, workflow=filed, models={"gbm": two}), two),
+        (client.sql(of_step, data, workflow=scoring(), models={"gbm": two}), two),
+    ]:
+        np.testing.assert_allclose(rows.to_pandas().p, model.predict(X), atol=1e-6)
+    assert len(client.sql("SELECT id FROM t", data, workflow=scoring(), models={"gbm": two}).to_arrow()) == len(ROWS)
+    for models, words in ({"gmb": two}, "no query calls it"), ({"gbm": b"tree"}, "damaged or cut off"):
+        with pytest.raises(baton.BatonError, match=words):
+            client.sql(of_step, data, workflow=filed, models=models)
+
+    # It is larger than most requests may be.
+    text = base64.b64encode(one.model_to_string().encode() + b"\n" * (2 << 20)).decode()
+    body = {"sql": "SELECT max(predict(gbm)) AS p FROM 't.parquet'", "data": str(data), "models": {"gbm": text}}
+    answer = request(cluster.nodes("worker")[0]["address"], "POST", "/v1/queries", body=body)
+    assert answer.status == 200 and f"{one.predict(X).max():.12f}"[:10] in answer.content.decode(), answer.content
+
+
+def test_forks_of_a_restricted_run_with_a_sent_model_are_restricted(tmp_path):
+    (tmp_path / "data/siu").mkdir(parents=True)
+    ROWS.to_parquet(tmp_path / "data/siu/t.parquet")
+    one, two = trained(3), trained(6)
+    with SecuredCluster(tmp_path, 2, "--restrict-data", f"{tmp_path}/data/siu=siu") as cluster:
+        ann = baton.Cluster(cluster.file, token=cluster.token("ann", "--groups", "siu"))
+        bob = cluster.token("bob")
+        run = ann.submit(scoring(inputs={"t": "siu/t.parquet"}), cluster.data, models={"gbm": one}, id="run")
+        assert_gives(run, one.predict(X))
+        assert_gives(run.fork(1, id="same"), one.predict(X))
+        assert_gives(run.fork(1, id="other", models={"gbm": two}), two.predict(X))
+        for id in "run", "same", "other":
+            assert cluster.request("GET", f"/v1/runs/{id}", bob).status == 403
+            assert cluster.request("POST", f"/v1/runs/{id}/fork", bob, {"id": "bobs", "version": 2}).status == 403

@@ -65,8 +65,9 @@ def test_floods_on_an_open_cluster(tmp_path):
 
 
 def test_a_body_that_is_too_large_gets_the_reason(cluster):
-    answer = request(cluster.nodes("worker")[0]["address"], "POST", "/v1/runs", body={"workflow": " " * (13 << 20)})
-    assert answer.status == 400 and "at most" in answer.json["invalid"]
+    for path, sent, most in ("/v1/runs", 13, 12), ("/v1/queries", 13, 12), ("/v1/runs/none/pause", 8, 2):
+        answer = request(cluster.nodes("worker")[0]["address"], "POST", path, body={"workflow": " " * (sent << 20)})
+        assert answer.status == 400 and f"at most {most << 20} bytes" in answer.json["invalid"]
 
 
 def test_a_web_page_neither_writes_nor_reads_the_embedded_catalog(tmp_path):

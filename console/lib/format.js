@@ -62,6 +62,19 @@ export function text(value) {
     .join(", ")}}`;
 }
 
+/** Whether a value is a list of a model's reasons, as `top_reasons` gives them. */
+export const areReasons = (value) =>
+  Array.isArray(value) &&
+  value.length > 0 &&
+  value.every((it) => typeof it?.feature === "string" && isNumber(it.contribution) && Object.keys(it).length === 2);
+
+/** With its sign, and at least three significant digits, down to a millionth. */
+export function signed(number) {
+  const size = Math.abs(number);
+  const places = size && Math.min(6, Math.max(0, 2 - Math.floor(Math.log10(size))));
+  return `${number < 0 ? "-" : "+"}${size.toFixed(places)}`;
+}
+
 /** Ascending versions as `[first, last]` of each unbroken stretch. */
 export function stretches(versions) {
   const found = [];

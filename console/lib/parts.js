@@ -2,7 +2,7 @@
 
 import { firstVersion, hasEnded, nowMs } from "./api.js";
 import { h } from "./dom.js";
-import { elapsed, isNumber, text } from "./format.js";
+import { areReasons, elapsed, isNumber, signed, text } from "./format.js";
 import { Place } from "./place.js";
 
 export const card = (title, tools, ...body) =>
@@ -50,10 +50,16 @@ export function table(columns, rows, attributesOf = () => ({})) {
 export function dataTable(names, rows, attributesOf, titleOf = (name) => name) {
   const column = (name) => [
     titleOf(name),
-    (row) => (row[name] === null ? h("span.quiet", "NULL") : text(row[name])),
+    (row) => shown(row[name]),
     rows.some((row) => isNumber(row[name])) && "number",
   ];
   return table([...names.map(column), ["", () => "", "spare"]], rows, attributesOf);
+}
+
+function shown(value) {
+  if (value === null) return h("span.quiet", "NULL");
+  if (!areReasons(value)) return text(value);
+  return h("span", { title: text(value) }, value.map((it) => `${it.feature} ${signed(it.contribution)}`).join(", "));
 }
 
 /** A form, whose fields go to `submit` by their names. */

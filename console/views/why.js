@@ -2,8 +2,8 @@
 
 import { compute, firstVersion, get, outcomeOf } from "../lib/api.js";
 import { h, s } from "../lib/dom.js";
-import { count, span, stretches, text } from "../lib/format.js";
-import { card, dataTable, empty } from "../lib/parts.js";
+import { areReasons, count, signed, span, stretches, text } from "../lib/format.js";
+import { card, dataTable, empty, table } from "../lib/parts.js";
 
 const STRIP_WIDTH = 1000;
 const SEARCHED_VERSIONS = 1000;
@@ -113,8 +113,31 @@ function inForce({ name, matched_by, hits, table: { columns, rows, total } }, fo
 /** A single row would be too wide for the panel. */
 function fieldsOrTable({ columns, rows }) {
   if (rows.length !== 1) return dataTable(columns, rows);
-  return h(
-    "dl.facts",
-    columns.map((name) => h("div", h("dt", name), h("dd", text(rows[0][name])))),
-  );
+  const [row] = rows;
+  const fact = (name) => h("div", h("dt", name), h("dd", text(row[name])));
+  return [
+    h("dl.facts", columns.filter((name) => !areReasons(row[name])).map(fact)),
+    columns.filter((name) => areReasons(row[name])).map((name) => [h("h3", name), reasonsTable(row[name], row)]),
+  ];
+}
+
+/** A feature that is a column too has its value there. */
+function reasonsTable(reasons, row) {
+  const folded = (name) => name.replaceAll(" ", "_").toLowerCase();
+  const values = new Map(Object.entries(row).map(([name, value]) => [folded(name), text(value)]));
+  const valueOf = ({ feature }) => values.get(folded(feature)) ?? "";
+  const greatest = Math.max(...reasons.map(({ contribution }) => Math.abs(contribution))) || 1;
+  const bar = ({ contribution }) =>
+    s(
+      "svg.reason",
+      { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" },
+      s("rect", { class: contribution < 0 ? "lowers" : "raises", width: Math.abs(contribution) / greatest, height: 1 }),
+    );
+  const columns = [
+    ["feature", ({ feature }) => feature],
+    reasons.some(valueOf) && ["value", valueOf],
+    ["contribution", ({ contribution }) => h("span", { title: text(contribution) }, signed(contribution)), "number"],
+    ["", bar, "spare"],
+  ];
+  return table(columns.filter(Boolean), reasons);
 }

@@ -104,11 +104,12 @@ class Cluster:
         *,
         workflow: Place | Mapping[str, Any] | None = None,
         params: Mapping[str, Value] | None = None,
+        models: Models | None = None,
         workers: int | None = None,
         **tables: Any,
     ) -> Rows:
         """Like `baton.sql`, on this cluster. Tables from memory need `staging`, unless the workers are on this host."""
-        return ask(self._caller, self._staging, query, data, workflow, params, workers, tables)
+        return ask(self._caller, self._staging, query, data, workflow, params, models, workers, tables)
 
     def run(self, id: str) -> Run:
         """A run that was submitted earlier."""

@@ -14,6 +14,7 @@ import pyarrow as pa
 from ._command import Caller
 from ._errors import BatonError, Diagnostic, WorkflowError
 from ._files import Place, Value, as_file
+from ._models import Models, model_options
 from ._rows import Rows
 from ._tables import data_root
 from ._values import set_options
@@ -28,6 +29,7 @@ def sql(
     *,
     workflow: Place | Mapping[str, Any] | None = None,
     params: Mapping[str, Value] | None = None,
+    models: Models | None = None,
     workers: int | None = None,
     **tables: Any,
 ) -> Rows:
@@ -36,7 +38,7 @@ def sql(
     A path in quotes is a table, relative to `data`. Each further keyword names a table of Arrow, pandas or Polars, or a
     path. With a `workflow`, the query may also read its inputs, state and steps, as they are in iteration 1.
     """
-    return ask(Caller([], {"BATON_CLUSTER": ""}), None, query, data, workflow, params, workers, tables)
+    return ask(Caller([], {"BATON_CLUSTER": ""}), None, query, data, workflow, params, models, workers, tables)
 
 
 def ask(
@@ -46,6 +48,7 @@ def ask(
     data: Place,
     workflow: Place | Mapping[str, Any] | None,
     params: Mapping[str, Value] | None,
+    models: Models | None,
     workers: int | None,
     tables: Mapping[str, Any],
 ) -> Rows:
@@ -54,6 +57,7 @@ def ask(
         raise BatonError("`data` is a folder or an s3:// prefix; give each table by its name, as in `claims=frame`")
     options = [f"--data={os.fspath(data)}", *set_options(params), *[f"--workers={workers}"] * (workers is not None)]
     with contextlib.ExitStack() as stack:
+        options += stack.enter_context(model_options(models))
         if workflow is not None:
             options.append(f"--workflow={stack.enter_context(as_file(workflow))}")
         spare = None

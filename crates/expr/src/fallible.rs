@@ -31,7 +31,8 @@ const TOTAL: [&str; 21] = [
     "to_text",
 ];
 /// How the names of more such functions begin.
-const TOTAL_FAMILIES: [&str; 4] = ["predict[", "predict_all[", "values_before[", "interpolate["];
+const TOTAL_FAMILIES: [&str; 6] =
+    ["predict[", "predict_all[", "contributions[", "top_reasons[", "values_before[", "interpolate["];
 /// Functions that have one if it is a floating-point number, which may be NaN or infinite.
 const TOTAL_ON_FLOATS: [&str; 11] =
     ["abs", "floor", "ceil", "exp", "ln", "log2", "log10", "sin", "cos", "atan", "tanh"];

@@ -23,17 +23,9 @@ const PERMISSION_LASTS: Duration = Duration::from_secs(1);
 impl Worker {
     /// Returns once the answer is computed, with its head and the way to its other frames. The query ends if that is dropped.
     pub async fn query(&self, query: Query) -> Result<(AnswerFrame, Receiver<AnswerFrame>), Refusal> {
-        let (parts, Query { sql, data, workflow, tables, params, owner, workers }) = (&self.parts, query);
+        let (parts, Query { sql, data, workflow, tables, params, models, owner, workers }) = (&self.parts, query);
         let number = parts.fleet.host.runtime.random();
-        let request = Submit {
-            id: format!("query-{number:016x}"),
-            workflow,
-            data,
-            params,
-            models: Default::default(),
-            owner,
-            workers,
-        };
+        let request = Submit { id: format!("query-{number:016x}"), workflow, data, params, models, owner, workers };
         request.validate()?;
         if !parts.fleet.takes_work() {
             return Err(Refusal::Unavailable(format!("{} takes no new work", parts.fleet.me.name)));

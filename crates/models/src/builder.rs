@@ -35,7 +35,7 @@ impl Builder {
         } else if !(1..=MAX_OUTPUTS).contains(&outputs) {
             return Err(format!("must have from 1 to {MAX_OUTPUTS} outputs"));
         }
-        let (digest, splits, nodes, leaves, tree_outputs, prepared) = Default::default();
+        let (digest, splits, nodes, leaves, covers, tree_outputs, prepared, paths) = Default::default();
         let (base, further_bases, divisor) = (0.0, vec![0.0; outputs - 1], 1.0);
         let forest = Forest {
             digest,
@@ -44,12 +44,14 @@ impl Builder {
             splits,
             nodes,
             leaves,
+            covers,
             tree_outputs,
             base,
             further_bases,
             divisor,
             link,
             prepared,
+            paths,
         };
         Ok(Self { forest, positions: HashMap::new(), categories: 0 })
     }
@@ -62,16 +64,23 @@ impl Builder {
             .ok_or(format!("names over {MAX_CATEGORIES} categories in its splits"))
     }
 
-    /// Adds a tree to an output. `node` gives `None` for one that is not there.
-    pub fn tree(&mut self, output: usize, root: i32, mut node: impl FnMut(i32) -> Option<Node>) -> Result<()> {
+    /// Adds a tree to an output. `node` gives `None` for one that is not there, and `cover` for one that has none.
+    pub fn tree(
+        &mut self,
+        output: usize,
+        root: i32,
+        mut node: impl FnMut(i32) -> Option<Node>,
+        cover: impl Fn(i32) -> Option<f64>,
+    ) -> Result<()> {
         match self.forest.outputs() {
             outputs if output >= outputs => return Err(damaged("a tree is of none of its outputs")),
             1 => {}
             _ => self.forest.tree_outputs.push(output as u16),
         }
-        let Forest { features, splits, nodes, leaves, .. } = &mut self.forest;
+        let Forest { features, splits, nodes, leaves, covers, .. } = &mut self.forest;
         let (mut waiting, mut seen, first_leaf) = (vec![root], HashSet::new(), leaves.len());
         while let Some(id) = waiting.pop() {
+            covers.extend(cover(id));
             match seen.insert(id).then(|| node(id)).flatten() {
                 Some(Node::Leaf(value)) => {
                     nodes.push(LEAF);

@@ -38,7 +38,7 @@ fn unsettled(cause: impl Into<String>, hint: impl Into<String>) -> Unsettled {
 impl Forest {
     /// The model that `predict` runs.
     pub fn settled(&self, choices: &Choices) -> Result<Self, Unsettled> {
-        let mut forest = Self { prepared: Default::default(), ..self.clone() };
+        let mut forest = Self { prepared: Default::default(), paths: Default::default(), ..self.clone() };
         forest.choose_rounds(choices.rounds)?;
         forest.pair_categories(&self.positions(&choices.categories)?)?;
         let coded = self.positions(&choices.codes)?;
@@ -74,6 +74,7 @@ impl Forest {
                     (nodes, leaves) = (nodes + 1, leaves + usize::from(self.nodes[nodes] == LEAF));
                 }
                 self.nodes.truncate(nodes);
+                self.covers.truncate(nodes);
                 self.leaves.truncate(leaves);
             }
             None => {
@@ -126,10 +127,6 @@ impl Forest {
     }
 
     fn names(&self, positions: impl Iterator<Item = usize>) -> String {
-        let name = |at: usize| match &*self.features[at].name {
-            "" => (at + 1).to_string(),
-            name => name.to_owned(),
-        };
-        Vec::from_iter(positions.map(name)).join(", ")
+        Vec::from_iter(positions.map(|at| self.name_of(at))).join(", ")
     }
 }

@@ -1,14 +1,18 @@
 //! Models of boosted trees, for `predict`. See journal/models.md.
 //!
 //! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], `choices` settles what a file leaves open,
-//! `names` finds its features among a query's columns, and `predict` runs it. The crate knows nothing of Arrow or of SQL.
+//! `names` finds its features among a query's columns, `predict` runs it, and `contributions` says what each feature adds.
+//! The crate knows nothing of Arrow or of SQL.
 
 mod builder;
 mod choices;
+mod contributions;
 mod lightgbm;
 mod lightgbm_categories;
 mod names;
+mod paths;
 mod predict;
+mod quadrature;
 mod splits;
 mod xgboost;
 
@@ -43,6 +47,9 @@ pub struct Forest {
     nodes: Vec<u32>,
     /// The values of the leaves, in the same order.
     leaves: Vec<f64>,
+    /// For each node, the number or the weight of the training rows that reached it. A file may lack them.
+    #[serde(default)]
+    covers: Vec<f64>,
     /// The output that each tree adds to. It is empty if there is only one.
     #[serde(default)]
     tree_outputs: Vec<u16>,
@@ -55,6 +62,8 @@ pub struct Forest {
     link: Link,
     #[serde(skip)]
     prepared: OnceLock<predict::Prepared>,
+    #[serde(skip)]
+    paths: OnceLock<(Vec<paths::Paths>, quadrature::Rules)>,
 }
 
 const LEAF: u32 = u32::MAX;
@@ -177,6 +186,19 @@ impl Forest {
     /// How many numbers it gives for a row.
     pub fn outputs(&self) -> usize {
         1 + self.further_bases.len()
+    }
+
+    /// What each output's sum begins with.
+    fn bases(&self) -> impl Iterator<Item = f64> {
+        [self.base].into_iter().chain(self.further_bases.iter().copied())
+    }
+
+    /// The name of a feature, or else its position from 1.
+    pub fn name_of(&self, feature: usize) -> String {
+        match &*self.features[feature].name {
+            "" => (feature + 1).to_string(),
+            name => name.to_owned(),
+        }
     }
 
     /// The features that may have been the ones with its lists of numbers as categories, unless they are booleans.

@@ -105,5 +105,11 @@ fn add_tree(builder: &mut Builder, output: usize, tree: &Section) -> Result<()> 
         Ok(at) => Some(Node::Split(split(at)?, *lefts.get(at)?, *rights.get(at)?)),
         Err(_) => leaves.get(!id as usize).copied().map(Node::Leaf),
     };
-    builder.tree(output, if leaves.len() > 1 { 0 } else { -1 }, node)
+    let (inner_counts, leaf_counts) = (tree.list::<f64>("internal_count")?, tree.list::<f64>("leaf_count")?);
+    let cover = |id: i32| match usize::try_from(id) {
+        _ if leaves.len() == 1 => Some(1.0),
+        Ok(at) => inner_counts.get(at).copied(),
+        Err(_) => leaf_counts.get(!id as usize).copied(),
+    };
+    builder.tree(output, if leaves.len() > 1 { 0 } else { -1 }, node, cover)
 }

@@ -3,18 +3,19 @@
 //! A tree's leaves are numbered from left to right. Each node gives, in one step, the rows whose leaf is on its right side
 //! or beyond. Those sets make up the bits of each row's number. Last, each row adds the leaf with its number.
 
-use std::array::from_fn;
+use std::{array::from_fn, ops::Range};
 
 use crate::{Feature, Forest, LEAF, Library, Link, splits::Splits};
 
 const WORDS: usize = 8;
-const BLOCK: usize = 64 * WORDS;
+pub(crate) const BLOCK: usize = 64 * WORDS;
 /// LightGBM takes what is no farther from zero for zero.
 const TINY: f64 = 1e-35_f32 as f64;
 
 /// Some of a block's rows.
 pub(crate) type Rows = [u64; WORDS];
 pub(crate) const NONE: Rows = [0; WORDS];
+pub(crate) const ALL: Rows = [u64::MAX; WORDS];
 
 /// A forest as it is run.
 #[derive(Clone)]
@@ -68,30 +69,41 @@ impl Prepared {
 
 impl Forest {
     /// The outputs of each row in turn. There is a column for each feature, with codes for categories and NaN for what is missing.
-    pub fn predict(&self, columns: &[impl AsRef<[f64]>]) -> Vec<f64> {
-        let Prepared { by_feature, by_output } = self.prepared.get_or_init(|| Prepared::new(self));
-        let (rows, outputs) = (columns[0].as_ref().len(), self.outputs());
-        let (mut predictions, mut lefts) = (vec![0.0; rows * outputs], vec![NONE; self.splits.len()]);
-        let (mut values, mut sets) = (Vec::new(), Vec::new());
-        for first in (0..rows).step_by(BLOCK) {
-            let count = BLOCK.min(rows - first);
-            for ((splits, column), feature) in by_feature.iter().zip(columns).zip(&self.features) {
-                values.clear();
-                values.extend(column.as_ref()[first..][..count].iter().map(|&given| self.as_compared(given, feature)));
-                splits.find_lefts(&self.splits, &values, &mut sets, &mut lefts);
-            }
-            let block = &mut predictions[first * outputs..][..count * outputs];
-            let bases = [self.base].into_iter().chain(self.further_bases.iter().copied());
-            for (output, (trees, base)) in by_output.iter().zip(bases).enumerate() {
+    ///
+    /// It must not be generic, or it would be compiled with its caller, which is built for size.
+    pub fn predict(&self, columns: &[&[f64]]) -> Vec<f64> {
+        let (by_output, outputs) = (&self.prepared().by_output, self.outputs());
+        let mut predictions = vec![0.0; columns[0].len() * outputs];
+        self.each_block(columns, |rows, lefts| {
+            let (count, block) = (rows.len(), &mut predictions[rows.start * outputs..rows.end * outputs]);
+            for (output, (trees, base)) in by_output.iter().zip(self.bases()).enumerate() {
                 let sums = match self.library.is_xgboost() {
-                    false => self.sums(trees, &lefts, count, base, |sum, leaf| sum + leaf),
-                    true => self.sums(trees, &lefts, count, base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
+                    false => self.sums(trees, lefts, count, base, |sum, leaf| sum + leaf),
+                    true => self.sums(trees, lefts, count, base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
                 };
                 block.chunks_exact_mut(outputs).zip(sums).for_each(|(row, sum)| row[output] = sum / self.divisor);
             }
             block.chunks_exact_mut(outputs).for_each(|row| self.apply_link(row));
-        }
+        });
         predictions
+    }
+
+    fn prepared(&self) -> &Prepared {
+        self.prepared.get_or_init(|| Prepared::new(self))
+    }
+
+    /// Gives `visit` each block's rows, and those of them that go left at each split.
+    pub(crate) fn each_block(&self, columns: &[&[f64]], mut visit: impl FnMut(Range<usize>, &[Rows])) {
+        let (by_feature, rows) = (&self.prepared().by_feature, columns[0].len());
+        let (mut values, mut sets, mut lefts) = (Vec::new(), Vec::new(), vec![NONE; self.splits.len()]);
+        for block in (0..rows).step_by(BLOCK).map(|first| first..rows.min(first + BLOCK)) {
+            for ((splits, column), feature) in by_feature.iter().zip(columns).zip(&self.features) {
+                values.clear();
+                values.extend(column[block.clone()].iter().map(|&given| self.as_compared(given, feature)));
+                splits.find_lefts(&self.splits, &values, &mut sets, &mut lefts);
+            }
+            visit(block, &lefts);
+        }
     }
 
     #[inline(always)]
@@ -121,7 +133,7 @@ impl Forest {
     ) -> [T; BLOCK] {
         let mut sums = [base; BLOCK];
         // For each leaf, the rows that have it or a later one.
-        let mut from = vec![[u64::MAX; WORDS]; trees.iter().map(|tree| tree.nodes.len()).max().unwrap_or(0) + 2];
+        let mut from = vec![ALL; trees.iter().map(|tree| tree.nodes.len()).max().unwrap_or(0) + 2];
         for Tree { nodes, first_leaf } in trees {
             let leaves = &self.leaves[*first_leaf..][..nodes.len() + 1];
             from[leaves.len()] = NONE;

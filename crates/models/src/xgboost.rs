@@ -122,6 +122,7 @@ struct Tree {
     /// A leaf has its value here.
     split_conditions: Vec<Float>,
     default_left: Vec<Flag>,
+    sum_hessian: Vec<Float>,
     categories: Vec<u32>,
     categories_nodes: Vec<usize>,
     categories_sizes: Vec<usize>,
@@ -302,5 +303,5 @@ fn add_tree(builder: &mut Builder, output: usize, tree: &Tree, weighted: impl Fn
         let split = Split { feature, test: Test::Among(codes), takes_missing: !takes_missing, is_zero_missing };
         Some(Node::Split(split, right, left))
     };
-    builder.tree(output, 0, node)
+    builder.tree(output, 0, node, |id| Some(tree.sum_hessian.get(usize::try_from(id).ok()?)?.0.into()))
 }

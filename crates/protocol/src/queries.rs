@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{codec::Malformed, params::Params, view::Refusal};
+use crate::{codec::Malformed, params::Params, sent_models::SentModels, view::Refusal};
 
 /// A request for the rows of one query. Nothing of it is saved.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub struct Query {
     /// The workflow's parameters that are not to have their defaults.
     #[serde(default)]
     pub params: Params,
+    /// The models that it may call, or that take the place of the workflow's.
+    #[serde(default)]
+    pub models: SentModels,
     /// Who is waiting for it. A secured cluster goes by the token instead.
     #[serde(default)]
     pub owner: String,

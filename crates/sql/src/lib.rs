@@ -140,8 +140,14 @@ impl Workflow {
 
     /// The workflow whose only sink has the rows of the `question`. That may read the tables of the workflow with this `text`, if
     /// there is one, as they are in iteration 1. Its lines count on from those of the text.
-    pub fn answering(text: &str, params: &Params, question: &Question) -> Result<Self, Vec<Diagnostic>> {
-        let mut workflow = Self::parse(if text.trim().is_empty() { "{}" } else { text })?.with_params(params);
+    pub fn answering(
+        text: &str,
+        sent: &std::collections::BTreeSet<String>,
+        params: &Params,
+        question: &Question,
+    ) -> Result<Self, Vec<Diagnostic>> {
+        let mut workflow =
+            Self::parse_with_models(if text.trim().is_empty() { "{}" } else { text }, sent)?.with_params(params);
         workflow.bytes += question.sql.len();
         query::with_stack_for(workflow.bytes, || workflow.sections.answer(question, text.lines().count() + 1))?;
         // The query has brought paths of its own.

@@ -28,7 +28,8 @@ impl Submission {
         mut captor: impl Captor,
     ) -> Result<(Self, Summary, Sources), Refusal> {
         let turn = Turn::brief(&request.owner, &request.id);
-        let needs = plans.needs_of(turn, &request.workflow, &Default::default(), Some(&question)).await?;
+        let sent = crate::sent_models::names(&request.models, None);
+        let needs = plans.needs_of(turn, &request.workflow, &sent, Some(&question)).await?;
         let params = needs.params(&request.params)?;
         let paths = needs.paths(&params)?;
         // A data root that nothing is read from need be none that workers may open.
@@ -38,13 +39,15 @@ impl Submission {
         let mut cleared = Cleared::by_each_name(captor.clearance(), data, &paths)?;
         paths.iter().filter(|it| it.spec.is_captured()).for_each(|input| captor.announce(&input.spec, None));
 
+        let mut models = request.models.clone();
+        models.retain(|name, _| paths.iter().any(|input| input.name == *name));
         let (surveys, scopes) =
-            pinning::survey(root, (&paths, &request.models), |_| None, table_bytes, captor, &mut cleared).await?;
+            pinning::survey(root, (&paths, &models), |_| None, table_bytes, captor, &mut cleared).await?;
         for (input, survey) in paths.iter().zip(&surveys) {
             survey.as_ref().map_err(|error| pinning::refusal(input, error, Origin::Here, data))?;
         }
         let (mut definition, mut pinned) = Definition::new(&request.workflow, data, params, &paths, surveys)?;
-        definition.question = Some(question);
+        (definition.question, definition.sent_models) = (Some(question), sent);
         let summary = plans.check(turn, &definition, || ()).await?;
         if let Some((input, rows)) = summary.first_rows.filter(|&(input, _)| scopes[input].1 == Origin::Here) {
             let mut files = std::mem::take(&mut pinned[input].files);

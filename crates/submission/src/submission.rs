@@ -279,7 +279,7 @@ impl Definition {
     /// Its YAML, with no query read yet. Only for a workflow that was accepted.
     pub fn parse(&self) -> Result<Workflow, Vec<Diagnostic>> {
         if let Some(question) = &self.question {
-            return Workflow::answering(&self.workflow, &self.params, question);
+            return Workflow::answering(&self.workflow, &self.sent_models, &self.params, question);
         }
         let workflow = Workflow::parse_with_models(&self.workflow, &self.sent_models)?.with_params(&self.params);
         let workflow = workflow.with_kept_types(self.kept_types.schemas());

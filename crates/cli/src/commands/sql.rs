@@ -29,6 +29,7 @@ use crate::{
     exposure::Insecure,
     interrupt::Interrupt,
     launch::{Attached, resources},
+    model_files::ModelFiles,
     show::{self, Format},
 };
 
@@ -51,6 +52,8 @@ pub struct Args {
     /// Give one of that workflow's `params` another value than its default; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting, requires = "workflow")]
     set: Vec<(String, String)>,
+    #[command(flatten)]
+    models: ModelFiles,
     /// Let it read a path by a name; may be repeated
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_setting)]
     table: Vec<(String, String)>,
@@ -89,13 +92,14 @@ pub async fn sql(mut args: Args, format: Format) -> Result<()> {
         None => (String::new(), String::new().into()),
     };
     let source =
-        Source { file: source.0, workflow: source.1, data, params: params(&args.set)?, models: Default::default() };
+        Source { file: source.0, workflow: source.1, data, params: params(&args.set)?, models: args.models.read()? };
     let query = Query {
         sql: args.sql,
         data: source.data.clone(),
         workflow: source.workflow.text.clone(),
         tables: args.table.into_iter().collect(),
         params: source.params.clone(),
+        models: source.models.clone(),
         owner: config::get().owner(),
         workers: args.workers,
     };
@@ -120,8 +124,12 @@ pub async fn sql(mut args: Args, format: Format) -> Result<()> {
     }
     let mut interrupt = Interrupt::catch()?;
     let workers = args.workers.unwrap_or(if resources::cores() < 8 { 2 } else { 4 }).max(2);
-    let warm_up =
-        Submit { workflow: WARM_UP.into(), params: Default::default(), ..source.submission(None, Some(workers)) };
+    let warm_up = Submit {
+        workflow: WARM_UP.into(),
+        params: Default::default(),
+        models: Default::default(),
+        ..source.submission(None, Some(workers))
+    };
     let cluster = Attached::start(&warm_up, args.memory).await?;
     let outcome = interrupt.unless(cluster.watch_over(async { ask(cluster.submitting_client().await?).await })).await;
     cluster.stop().await;

@@ -3,6 +3,7 @@
 mod diagnostics;
 mod explanation;
 mod progress;
+mod reasons;
 mod table;
 mod terminal;
 mod why;

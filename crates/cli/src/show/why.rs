@@ -9,7 +9,7 @@ use baton_protocol::{
 };
 use serde_json::value::RawValue;
 
-use super::{Lines, count, table};
+use super::{Lines, count, reasons, table};
 
 /// Such as `region = 3, place = 1`.
 pub fn key(key: &[(String, String)]) -> String {
@@ -40,8 +40,30 @@ pub fn why(sink: &str, why: &Why, shown: &Appearance) -> Result<Lines> {
     if !cut_off.is_empty() {
         parts.push(format!("Not all rows with this key are shown, but {}.", cut_off.join(", ")).into());
     }
+    parts.extend(reasons_of(shown)?);
 
     with_state(parts, &shown.in_force, &shown.carried, shown.version, &shown.found)
+}
+
+/// A table for each column of a model's reasons, if there is only one row. A feature that is a column too has its value there.
+fn reasons_of(Appearance { version, found, .. }: &Appearance) -> Result<Vec<Lines>> {
+    let rows = serde_json::from_str::<Vec<&RawValue>>(found.rows.get())?;
+    let [row] = rows[..] else { return Ok(Vec::new()) };
+    let row = Vec::from_iter(found.columns.iter().zip(cells_of(row, &found.columns)?));
+    let line = |reason: &reasons::Reason| {
+        let own =
+            row.iter().find(|(name, _)| name.replace(' ', "_").eq_ignore_ascii_case(&reason.feature.replace(' ', "_")));
+        vec![reason.feature.clone(), reason.rounded(), own.map(|(_, value)| value.clone()).unwrap_or_default()]
+    };
+    let part = |(name, cell): &(&String, String)| {
+        let lines = Vec::from_iter(reasons::parse(cell)?.iter().map(line));
+        let value = if lines.iter().all(|line| line[2].is_empty()) { "" } else { "value" };
+        Some(
+            Lines::from(format!("{name}, in version {version}:"))
+                .and(table(&["feature", "contribution", value], lines)),
+        )
+    };
+    Ok(row.iter().filter_map(part).collect())
 }
 
 pub fn why_not(sink: &str, why_not: &WhyNot) -> Result<Lines> {
@@ -118,9 +140,10 @@ fn versions(stretch: &[Appearance]) -> String {
 }
 
 fn cells(rows: &Rows) -> Result<Vec<Vec<String>>> {
+    let shown = |cell: String| reasons::parse(&cell).map_or(cell, |reasons| reasons::in_brief(&reasons));
     serde_json::from_str::<Vec<&RawValue>>(rows.rows.get())?
         .into_iter()
-        .map(|row| cells_of(row, &rows.columns))
+        .map(|row| Ok(cells_of(row, &rows.columns)?.into_iter().map(shown).collect()))
         .collect()
 }
 

@@ -86,6 +86,9 @@ impl Sections {
         }
         self.tables.retain(|table| needed.contains(&*table.name.value));
         self.inputs.retain(|input| needed.contains(&input.name));
+        // One that it does not call may be meant for other steps. It can do harm only as a misspelling of one that is read instead.
+        let reads_a_model = self.inputs.iter().any(|input| input.spec.is_model && !input.spec.is_sent());
+        self.unlisted_models.retain(|name| reads_a_model && !needed.contains(&*name.value));
         for table in &mut self.tables {
             (table.feedback, table.delete) = (None, None);
             table.kind = match table.kind {

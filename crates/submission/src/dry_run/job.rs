@@ -165,7 +165,7 @@ fn needs(
 ) -> Result<Needs, Vec<Diagnostic>> {
     let parsed = question.map_or_else(
         || Workflow::parse_with_models(workflow, sent_models),
-        |it| Workflow::answering(workflow, &Params::new(), it),
+        |it| Workflow::answering(workflow, sent_models, &Params::new(), it),
     )?;
     let Some(extra) = parsed.inputs().get(MAX_INPUTS) else {
         return Ok(Needs { paths: parsed.inputs().to_vec(), defaults: parsed.params().clone() });

@@ -8,20 +8,23 @@ use super::{
     scope::{Column, Scope},
 };
 use crate::{
-    query::{argument, predict::bound_model},
+    query::{
+        argument,
+        predict::{Output, bound_model},
+    },
     sql_error::{SqlError, suggest},
 };
 
 impl Resolver<'_> {
-    /// Gives the `function` its arguments, if it is such a call.
+    /// Gives the `function` its features, if it is such a call.
     pub(super) fn add_features(&mut self, function: &mut ast::Function, scope: Scope) {
         let ast::FunctionArguments::List(list) = &mut function.args else { return };
-        if list.args.is_empty()
+        if Output::of_bound(&function.name).is_some_and(|output| list.args.len() == output.options())
             && let Some((model, forest)) = bound_model(&function.name, self.models)
         {
             let span = function.name.span();
             match columns_for(model, forest, scope.nearest_columns()) {
-                Ok(columns) => list.args = columns.iter().map(|column| argument(column.reference(span))).collect(),
+                Ok(columns) => list.args.extend(columns.iter().map(|column| argument(column.reference(span)))),
                 Err(sql_error) => self.sql_errors.push(sql_error.at(span)),
             }
         }

@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use datafusion_sql::sqlparser::ast;
 
 use super::{Resolver, Result};
-use crate::query::folded_path;
+use crate::query::{folded_path, predict::Output};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Structs {
@@ -36,7 +36,10 @@ pub fn makes_struct(expr: &ast::Expr) -> bool {
     match expr {
         ast::Expr::Dictionary(_) | ast::Expr::Struct { .. } | ast::Expr::Tuple(_) | ast::Expr::Map(_) => true,
         ast::Expr::Cast { data_type, .. } => matches!(data_type, ast::DataType::Struct(..)),
-        ast::Expr::Function(function) => FUNCTIONS.contains(&&*folded_path(&function.name)),
+        ast::Expr::Function(function) => {
+            FUNCTIONS.contains(&&*folded_path(&function.name))
+                || Output::of_bound(&function.name) == Some(Output::TopReasons)
+        }
         _ => false,
     }
 }

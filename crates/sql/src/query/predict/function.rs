@@ -3,9 +3,8 @@
 use std::{collections::HashSet, sync::Arc};
 
 use arrow::{
-    array::{Float64Array, ListArray},
-    buffer::OffsetBuffer,
-    datatypes::{DataType, Field},
+    array::AsArray,
+    datatypes::{DataType, Int64Type},
 };
 use baton_models::{Feature, Forest, Labels};
 use baton_types::in_plan;
@@ -13,7 +12,7 @@ use datafusion_common::{Result, plan_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
 
 use super::{
-    Output,
+    Output, results,
     values::{ANY_INTEGER, bits_as_real, numbers, type_for},
 };
 use crate::types::type_name;
@@ -52,11 +51,14 @@ impl ScalarUDFImpl for Predict {
             (_, given) if given.is_numeric() || given == DataType::Boolean => DataType::Float64,
             (_, given) => given,
         };
-        Ok(arguments.iter().map(in_plan).zip(&self.forest.features).map(coerced).collect())
+        let (options, features) = arguments.split_at(self.output.options());
+        let features = features.iter().map(in_plan).zip(&self.forest.features).map(coerced);
+        Ok(options.iter().map(|_| DataType::Int64).chain(features).collect())
     }
 
     /// DataFusion would hide the cause of an error in the coercion.
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        let arguments = &arguments[self.output.options()..];
         if self.forest.rivals().iter().any(|&at| arguments[at] != DataType::Boolean) {
             let listed = (1..).zip(&self.forest.features).filter(|(_, feature)| feature.labels.is_some());
             let listed = Vec::from_iter(
@@ -92,22 +94,16 @@ impl ScalarUDFImpl for Predict {
             let (function, given) = (self.output.function(), type_name(given));
             return plan_err!("`{function}` takes {wanted} as {}, and not a {given}{hint}", place());
         }
-        Ok(match self.output {
-            Output::Only => DataType::Float64,
-            Output::List => DataType::new_list(DataType::Float64, true),
-        })
+        Ok(results::data_type(self.output))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (options, features) = call.args.split_at(self.output.options());
+        let count = options.first().map(|count| count.to_array(1)).transpose()?;
+        let count = count.and_then(|it| it.as_primitive::<Int64Type>().iter().next()?).unwrap_or(0);
         let column = |(given, feature): (&ColumnarValue, _)| Ok(numbers(&given.to_array(call.number_rows)?, feature));
-        let columns = call.args.iter().zip(&self.forest.features).map(column).collect::<Result<Vec<_>>>()?;
-        let outputs = Arc::new(Float64Array::from(self.forest.predict(&columns)));
-        Ok(ColumnarValue::Array(match self.output {
-            Output::Only => outputs,
-            Output::List => {
-                let offsets = OffsetBuffer::from_repeated_length(self.forest.outputs(), call.number_rows);
-                Arc::new(ListArray::new(Field::new_list_field(DataType::Float64, true).into(), offsets, outputs, None))
-            }
-        }))
+        let columns = features.iter().zip(&self.forest.features).map(column).collect::<Result<Vec<_>>>()?;
+        let columns = Vec::from_iter(columns.iter().map(Vec::as_slice));
+        Ok(results::compute(&self.forest, self.output, count.max(0) as usize, &columns)?.into())
     }
 }

@@ -1,9 +1,10 @@
 //! `predict(model, features...)` and its like. Each model becomes functions of its features, named by its contents.
 //!
-//! A call without features is given them when [the names](super::names) are bound. `function` checks their types and runs the
-//! model, on the numbers that `values` makes of them.
+//! A call without features is given them when [the names](super::names) are bound. `function` checks their types,
+//! `values` makes numbers of them, and `results` runs the model.
 
 mod function;
+mod results;
 mod values;
 
 use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
@@ -25,16 +26,30 @@ pub type Models = HashMap<String, Arc<Forest>>;
 pub enum Output {
     Only,
     List,
+    Contributions,
+    TopReasons,
 }
 
 impl Output {
-    pub const ALL: [Self; 2] = [Self::Only, Self::List];
+    pub const ALL: [Self; 4] = [Self::Only, Self::List, Self::Contributions, Self::TopReasons];
 
     pub fn function(self) -> &'static str {
         match self {
             Self::Only => "predict",
             Self::List => "predict_all",
+            Self::Contributions => "contributions",
+            Self::TopReasons => "top_reasons",
         }
+    }
+
+    /// How many arguments are between the model and its features.
+    pub fn options(self) -> usize {
+        usize::from(self == Self::TopReasons)
+    }
+
+    /// What the model's own function of this name gives.
+    pub fn of_bound(function: &ast::ObjectName) -> Option<Self> {
+        Self::named(folded_path(function).split_once('[')?.0)
     }
 
     pub fn named(function: &str) -> Option<Self> {
@@ -50,10 +65,11 @@ impl Output {
 /// What it asks, the model and the features, if this is such a call and begins with a model.
 pub fn model_of(function: &ast::Function) -> Option<(Output, &ast::Ident, &[ast::FunctionArg])> {
     let ast::FunctionArguments::List(list) = &function.args else { return None };
-    let [Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(model))), features @ ..] = &list.args[..] else {
+    let [Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(model))), rest @ ..] = &list.args[..] else {
         return None;
     };
-    Some((Output::named(&folded_path(&function.name))?, model, features))
+    let output = Output::named(&folded_path(&function.name))?;
+    Some((output, model, rest.get(output.options()..).unwrap_or_default()))
 }
 
 /// The model whose own function has this name.
@@ -91,8 +107,8 @@ impl VisitorMut for Binding<'_> {
         {
             list.args.remove(0);
             let (forest, span) = (&self.0[&model], function.name.span());
-            let checked =
-                check_output(&model, forest, output).and(check_features(&model, &forest.features, &list.args));
+            let checked = check_output(&model, forest, output, list.args.first())
+                .and_then(|()| check_features(&model, &forest.features, &list.args[output.options()..]));
             if let Err(sql_error) = checked {
                 return ControlFlow::Break(sql_error.at(span));
             }
@@ -102,14 +118,44 @@ impl VisitorMut for Binding<'_> {
     }
 }
 
-fn check_output(model: &str, forest: &Forest, output: Output) -> Result<(), SqlError> {
+fn check_output(
+    model: &str,
+    forest: &Forest,
+    output: Output,
+    first: Option<&ast::FunctionArg>,
+) -> Result<(), SqlError> {
     match (output, forest.outputs()) {
         (Output::Only, outputs @ 2..) => Err(SqlError::new(
             format!("the model `{model}` has {outputs} outputs, and `predict` gives one"),
             format!("`predict_all({model})` is the list of all, and `predict_all({model})[1]` is the first"),
         )),
+        (Output::Contributions | Output::TopReasons, _) if !forest.has_covers() => Err(SqlError::new(
+            format!(
+                "the model `{model}` does not say how its training rows were divided, as `{}` needs",
+                output.function()
+            ),
+            format!(
+                "save it again with `save_model`; if a release before 0.2 has read it, fork with `--refresh {model}`"
+            ),
+        )),
+        (Output::TopReasons, outputs) if !forest.has_verdict() => Err(SqlError::new(
+            format!("the model `{model}` has {outputs} outputs that are not classes, and `top_reasons` explains one"),
+            format!("`contributions({model})` has those of all"),
+        )),
+        (Output::TopReasons, _) if !first.is_some_and(is_count) => Err(SqlError::new(
+            "`top_reasons` takes a whole number from 1 after the model",
+            format!("write it out or give a parameter, as in `top_reasons({model}, 3)`"),
+        )),
         _ => Ok(()),
     }
+}
+
+fn is_count(argument: &ast::FunctionArg) -> bool {
+    let Unnamed(FunctionArgExpr::Expr(count)) = argument else { return false };
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = uncast(count) else {
+        return false;
+    };
+    digits.parse::<i64>().is_ok_and(|count| count > 0)
 }
 
 fn check_features(model: &str, features: &[Feature], given: &[ast::FunctionArg]) -> Result<(), SqlError> {
