@@ -36,7 +36,27 @@ So it is 2.3 times the roofline, of which up to 2 is the core's other thread. Al
 | strips of 64 | 0.96; 0.88 | 1.15; 1.15 | no |
 | a second copy of the loops for an edge whose feature is new on its path | 0.91; 0.93 | 0.91; 0.87 | no: likewise, for twice the code |
 
-BENCH
+Functions that are generic in their columns are compiled with their caller. That is the crate `sql`, which is built for size, so `predict` never had this crate's level of optimization.
+It showed in a build with `sql` not optimized at all, where a million rows took 38 s. Both now take plain slices.
+
+## Only for the rows that are kept
+
+The natural step is `SELECT id, predict(gbm) AS risk, top_reasons(gbm, 3) ...`, with a queue after it. That explained every claim to keep a hundred: a filter does not pass the projection that computes what it tests,
+and a `LIMIT` or a `row_number()` breaks ties by all columns, the reasons too. The rule `compute-reasons-late` passes the features up instead. Where the reasons break ties, it first keeps the rows
+whose `rank()` by the written keys is within the limit, which loses no tied row.
+
+| 100,000 rows of the LightGBM model, on 3 cores; one run each | before | after |
+| --- | --- | --- |
+| `ORDER BY risk DESC LIMIT 100` in the same `SELECT`; in a later step | 11.5 s; 10.1 s | 0.64 s; 1.3 s |
+| `WHERE risk > 0.9`, which keeps 2.5% | 10.9 s | 1.4 s |
+| `QUALIFY row_number() OVER (PARTITION BY region ...) <= 20` | 10.0 s | 2.8 s |
+| `WHERE risk > cutoff`, with the cutoff in the state | 10.0 s | 9.6 s |
+
+The slices came in the same build. They took `predict` alone from 1.8 s to 0.95 s, so they are about a second of each gain.
+
+The last row is not gained. Reasons that are computed once for all rows move into the loop only past a `LIMIT` whose rows, over all iterations, are fewer than the input's. A filter's share is not known
+when the rule runs, and one that keeps a twentieth for 100 iterations would be five times worse. That needs a rule that goes by counted rows. Written in the last step, they are computed for its rows alone.
+A step with several readers that each keep most rows now explains those for each. `predict` is left where it is written, as a queue nearly always reads it.
 
 ## Equal to theirs
 

@@ -10,9 +10,11 @@ import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 import xgboost
+import yaml
 from playwright.sync_api import expect
 
 import baton as client
+import oracle
 from harness import BATON, Cluster, baton
 from harness.browser import address, cells
 from test_models import FEATURES, claims, with_lightgbm, with_xgboost, workflow
@@ -141,6 +143,37 @@ def test_top_reasons_are_the_greatest_contributions(run_every_way, tmp_path):
     assert len(set(likeliest)) == 3
     want = [greatest(row[7 * kind :], 2) for row, kind in zip(column(out, "classes"), likeliest, strict=True)]
     assert column(out, "of_class") == want
+
+
+QUEUES = {
+    "kept": "SELECT * FROM s WHERE risk > 0.6",
+    "top": "SELECT id, reasons, whole FROM s ORDER BY risk DESC LIMIT 20 OFFSET 3",
+    "tied": "SELECT reasons, id FROM s ORDER BY is_new LIMIT 20",
+    "by_reasons": "SELECT id, reasons FROM s ORDER BY reasons[1].contribution LIMIT 20",
+    "of_each": "SELECT reasons, id FROM s QUALIFY row_number() OVER (PARTITION BY channel ORDER BY items) <= 4",
+    "third": "SELECT reasons, id FROM s QUALIFY row_number() OVER (PARTITION BY channel ORDER BY risk) = 3",
+    "judged": "SELECT id, reasons, c FROM s JOIN k ON items > c ORDER BY risk * c, id LIMIT 9",
+    "second": "SELECT id, reasons FROM k JOIN s ON c = items WHERE risk > 0.3 ORDER BY id LIMIT 9",
+    "padded": "SELECT c AS id, reasons FROM k LEFT JOIN s ON c = items + 9 WHERE c + coalesce(id, 0) < 99",
+    "among": "SELECT id, whole FROM s WHERE id IN (SELECT id * 3 FROM t) AND id NOT IN (SELECT c FROM k)",
+    "read": "SELECT id, reasons, whole[1] AS first FROM s WHERE reasons[1].feature = 'age' AND risk > 0.2",
+    "paired": "SELECT a.id, a.reasons, b.whole FROM s a JOIN s b ON a.id = b.id + 1 ORDER BY a.id LIMIT 7",
+}
+
+
+def test_reasons_are_the_same_if_they_are_computed_late(run_every_way, tmp_path):
+    of_lightgbm(tmp_path / "gbm", num_leaves=8, rounds=4, learning_rate=0.7)
+    file = workflow(tmp_path, QUEUES, {"gbm": "gbm"}, loop={"iterations": 2})
+    sections = yaml.safe_load(file.read_text())
+    calls = "predict(gbm) AS risk, top_reasons(gbm, 2) AS reasons, contributions(gbm) AS whole"
+    sections["steps"]["s"] = f"SELECT *, {calls} FROM t"
+    sections["state"] = {"k": {"start": "SELECT value AS c FROM range(1, 4)", "next": "SELECT c + 1 FROM k"}}
+    file.write_text(json.dumps(sections))
+    late = run_every_way(file, tmp_path)
+    with Cluster(tmp_path / "cluster", 2, BATON_DISABLED_RULES="compute-reasons-late") as cluster:
+        cluster.run(file, tmp_path, tmp_path / "early")
+    oracle.compare(late, tmp_path / "early", exact=True)
+    assert not [name for name in QUEUES if not pq.read_table(late / "sinks" / name).num_rows]
 
 
 def test_what_has_no_reasons_is_refused(tmp_path):

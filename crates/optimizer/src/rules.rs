@@ -98,6 +98,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("reduce-by-semi-joins", Enabled, Graph(semi_join_reduction::reduce_by_semi_joins)),
         // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.
         rule("hoist-fixed-parts", Enabled, Graph(hoist::hoist_fixed_parts)),
+        // After hoisting, which has settled what runs once, and would take them back below a join.
+        rule("compute-reasons-late", Enabled, Graph(late_reasons::compute_reasons_late)),
         // After hoisting, which would undo it, and whose costly parts may read the same features.
         rule("narrow-features", Enabled, Graph(narrow_features::narrow_features)),
         // After hoisting, which leaves the fixed searches of a text just above the last join before the loop.

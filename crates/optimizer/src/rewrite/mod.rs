@@ -18,6 +18,7 @@ pub(crate) mod hoist;
 pub(crate) mod inferred_filters;
 pub(crate) mod join_keys;
 pub(crate) mod join_order;
+pub(crate) mod late_reasons;
 pub(crate) mod merge;
 pub(crate) mod names;
 pub(crate) mod narrow_features;

@@ -8,9 +8,13 @@ mod rules;
 use std::sync::Arc;
 
 use baton_datagen::Table;
+use baton_models::Forest;
 use baton_optimizer::plan;
 use baton_plan::{Graph, Operator, Pipe, Plan, Scope, Sizing, Stage, Strategy};
 use baton_sql::{InputFacts, Workflow};
+
+const MODEL: &str =
+    "tree\nnum_tree_per_iteration=1\nfeature_names=day\nfeature_infos=[0:9]\nend of trees\npandas_categorical:null\n";
 
 /// The graph of a workflow over the claims data, of so many claims.
 fn compile(text: &str, claims: u64) -> Arc<Graph> {
@@ -24,7 +28,7 @@ fn compile(text: &str, claims: u64) -> Arc<Graph> {
             _ => (Table::Claims, claims),
         };
         InputFacts {
-            model: None,
+            model: input.spec.is_model.then(|| Forest::read(MODEL.as_bytes()).unwrap().into()),
             projection: None,
             schema: Arc::new(table.schema()),
             rows,

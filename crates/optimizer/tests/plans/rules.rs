@@ -77,6 +77,10 @@ const OPTIONAL: &[(&str, &str)] = &[
     ),
     ("hoist-fixed-parts", "out: SELECT cutoff + amount_cents // 7 AS x FROM claims JOIN bar USING (region)"),
     (
+        "compute-reasons-late",
+        "out: SELECT claim_id, top_reasons(gbm, 3) AS why FROM claims ORDER BY predict(gbm) LIMIT 9",
+    ),
+    (
         "narrow-features",
         "features: SELECT line_items / 3.0 - 1 AS items FROM claims\nout: SELECT sum(items * $iteration) AS x FROM features",
     ),
@@ -140,10 +144,11 @@ fn explain(query: &str, sizing: Sizing) -> String {
     };
     let cases = "carry: {cases: {key: [claim_id], start: 'SELECT claim_id, true AS is_open FROM claims'}}\n";
     let carry = if query.contains(" cases") { cases } else { "" };
+    let models = if query.contains("(gbm") { "models: {gbm: gbm.txt}\n" } else { "" };
     let steps = query.replace('\n', "\n  ");
     let workflow = format!(
         "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
-         {carry}state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
+         {carry}{models}state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
     );
     let plan = plan(compile(&workflow, 10_000_000), sizing);
     if query == SKIPPING { format!("{plan:#}") } else { plan.to_string() }
