@@ -584,10 +584,15 @@ impl Fleet {
     /// The same, but its disk must answer too, and a suspect gets little time. If so, gives the workers that it cannot
     /// reach, and the data roots.
     pub async fn health_check(&self, member: &Member) -> Option<(Vec<String>, Vec<String>)> {
+        self.health_of(member).await.and_then(|(is_leaving, health)| (!is_leaving).then_some(health))
+    }
+
+    /// The same, also of a worker that stops or drains. It first gives whether that is so.
+    pub async fn health_of(&self, member: &Member) -> Option<(bool, (Vec<String>, Vec<String>))> {
         let time_limit = if self.is_suspect(member) { SUSPECT_TIMEOUT } else { Duration::MAX };
         match timeout(time_limit, self.ping(member)).await {
-            Ok(Ok(Reply::Alive { draining: false, has_stalled_disk: false, partial_partitions, outages, .. })) => {
-                Some((partial_partitions, outages))
+            Ok(Ok(Reply::Alive { draining, has_stalled_disk: false, partial_partitions, outages, .. })) => {
+                Some((draining, (partial_partitions, outages)))
             }
             _ => None,
         }

@@ -26,10 +26,10 @@ use crate::{
     epoch::{self, Outcome},
     failures, fallback,
     lease::Lease,
-    offer, pauses, probation, scale_out, sharding, stalled_disks, standstill,
-    timings::Timings,
+    offer, pauses, probation, sharding, stalled_disks, standstill,
+    target::Course,
     unreadable,
-    worker_group::{self, Blocklist, one_machine},
+    worker_group::{self, Blocklist, Leavers, Width, one_machine},
 };
 
 /// The first epoch after a retryable failure begins at once. Each further one that saves nothing waits this much
@@ -52,7 +52,7 @@ pub(crate) async fn coordinate(
     let mut steps = 0;
     let (mut awaited_epoch, mut holds_since, mut crowd) = (None, None, pauses::Crowd::default());
     let (mut reservation, mut placement, mut replayed, mut refresher) = (None, None, None, None);
-    let (timings, mut has_handed_over) = (Timings::default(), false);
+    let (course, mut has_handed_over) = (Course::default(), false);
     loop {
         let (entry, crashes) = match fresh.take() {
             Some(entry) => (entry, CrashLog::default()),
@@ -88,12 +88,13 @@ pub(crate) async fn coordinate(
         if retryable_failure.is_none() {
             record.retry_status.unable.iter().for_each(|name| blocklist.block(name));
         }
+        let is_leaving = service.fleet.is_draining() || (retryable_failure.is_some() && !service.fleet.takes_work());
         if let Some(condition) = record.condition().cloned() {
             if pauses::review(service, &entry, record, &condition, &mut holds_since).await? {
                 continue;
             }
             return Ok(());
-        } else if service.fleet.is_draining() || blocklist.should_resign(&service.fleet.me.name) {
+        } else if is_leaving || blocklist.should_resign(&service.fleet.me.name) {
             step_down(service, &entry, record.clone(), None).await?;
             let last_group = Vec::from_iter(record.workers.iter().filter_map(|name| service.fleet.named(name)));
             failures::find_successor(&service.fleet, &record, &last_group).await;
@@ -118,9 +119,14 @@ pub(crate) async fn coordinate(
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
-        let names = placement.as_ref().unwrap_or(&record.workers);
-        let width = scale_out::width(&service.fleet, &record, &submission);
-        let Ok(mut gathered) = worker_group::gather(service, names, width, &submission, &blocklist).await else {
+        let target = course.target();
+        let names = placement.as_ref().or(target.as_ref().map(|it| &it.workers)).unwrap_or(&record.workers);
+        let mut width = Width::of(&service.fleet, &record, &submission);
+        width.enough = width.enough.min(target.as_ref().map_or(usize::MAX, |it| it.workers.len()));
+        let has_loop = placement.is_none() && record.saved.is_some() && record.fruitless_epochs() == 0;
+        let leavers = if has_loop && record.missing.is_none() { Leavers::Stay } else { Leavers::Go };
+        let gathered = worker_group::gather(service, names, width, &submission, &blocklist, leavers).await;
+        let Ok(mut gathered) = gathered else {
             if accuser.is_some() {
                 record.retry_status.note_cut_off(&service.fleet.me.name);
             }
@@ -189,10 +195,7 @@ pub(crate) async fn coordinate(
         if lack_of_disks.is_some() {
             claimed.report(Phase::Paused, lack_of_disks.clone());
         }
-        if !claimed.layout.suits(&claimed.workers) {
-            claimed.layout = sharding::layout(service, submission.rows, submission.footprint_bytes, worker_group);
-            claimed.replans.forget();
-        }
+        sharding::regroup(service, &mut claimed, &submission, (worker_group, target.as_ref().map(|it| &it.layout)));
         let Some(entry) = service.registry.swap(&entry, claimed).await? else { continue };
         // Only now, as a worker that is itself cut off finds all others absent, and never gets this far.
         failures::report(&service.fleet, lost);
@@ -201,6 +204,7 @@ pub(crate) async fn coordinate(
             .get_or_insert_with(|| Arc::new(Reservation::keep(&service.fleet, &record, &demand, admitted.clone())));
         let lease = Lease::new(service.clone(), entry, kept.clone());
         (epoch, placement) = (lease.epoch, None);
+        course.note_claim();
         *lease.replayed.lock() = replayed;
         *lease.refresher.lock() = refresher.take();
         *lease.must_save.lock() = must_save;
@@ -214,7 +218,7 @@ pub(crate) async fn coordinate(
         );
 
         let (crash_scope, began) = (CrashScope::of_epoch(&record, &crashes), Instant::now());
-        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &timings, crash_scope, lack_of_disks);
+        let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &course, crash_scope, lack_of_disks);
         let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
             service.readings.archive(id);
             return Ok(());

@@ -1,27 +1,21 @@
 //! One epoch, as the coordinator sees it: it starts the worker group from the last checkpoint, runs Loop End and the
 //! saver, and watches for whatever ends the epoch.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Fence, Rank,
+    Rank,
     checkpoint::Head,
     copies::Member,
     reasons::{Code, Reason},
     record::RunRecord,
-    replans::Fallback,
 };
-use baton_runtime::{Body, CrashScope, Executor, Holdings, Request, RetryableFailure, Start, fan_out};
+use baton_runtime::{CrashScope, RetryableFailure, USUAL_STAY};
 use baton_submission::Submission;
-use futures::{
-    TryStreamExt,
-    future::{join, try_join_all},
-    stream::FuturesUnordered,
-};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    CoordinatorService, consider,
+    consider,
     given::lacks_file,
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
@@ -30,14 +24,15 @@ use crate::{
     replay::{Replay, checkpoint_of, load_head},
     retention::Retention,
     saver::Saver,
-    scale_out, sharding, stalled_disks, stragglers,
+    splits::Recovery,
+    stalled_disks,
+    start::{self, Setting},
     streams::AbsentBatch,
-    timings::Timings,
+    target::{Course, Steering},
     unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
 };
 
-const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 /// How often a lost file is looked for again.
 const REVIEW_GAP: Duration = Duration::from_secs(1);
 
@@ -77,15 +72,12 @@ pub(crate) async fn run(
     submission: &Submission,
     gathered: &Gathered,
     blocklist: &Blocklist,
-    timings: &Timings,
+    course: &Course,
     crash_scope: CrashScope,
     lack_of_disks: Option<Reason>,
 ) -> Outcome {
     let Gathered { ref worker_group, needs_another_coordinator, .. } = *gathered;
-    let rank = worker_group
-        .iter()
-        .position(|member| member.name == lease.service.fleet.me.name)
-        .expect("the coordinator is in its worker group");
+    let rank = start::own_rank(&lease.service, worker_group);
     if needs_another_coordinator {
         return Outcome::RetryableFailure(rank, RetryableFailure::Unreadable("the data root does not answer".into()));
     }
@@ -94,15 +86,13 @@ pub(crate) async fn run(
     let coordinating = Coordinating { lease, submission, worker_group, rank, loop_end, crash_scope };
     *coordinating.loop_end.shortage.lock() = gathered.left_out.clone().map(Shortage::LeftOut);
     *coordinating.loop_end.stalled_disks.lock() = lack_of_disks;
-    // Of more than 30, `try_join_all` gives no error before the earlier ones have ended, and these never do.
-    let heartbeats = coordinating.called().into_iter().map(|other| coordinating.heartbeat(other));
-    let heartbeats = FuturesUnordered::from_iter(heartbeats).try_collect::<Vec<_>>();
-    let began = Instant::now();
+    gathered.leavers.iter().for_each(|&leaver| baton_runtime::Feedback::notice(&*coordinating.loop_end, leaver));
+    let heartbeats = start::heartbeats(lease, (worker_group, lease.fence), || coordinating.loop_end.has_begun());
     let outcome = tokio::select! {
         biased;
-        Err(outcome) = coordinating.work(gathered, blocklist, timings) => outcome,
+        Err(outcome) = coordinating.work(blocklist, course) => outcome,
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
-        Err(retryable_failure) = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
+        retryable_failure = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
         never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},
         (writer, cause) = obstacles::find_outreached(&lease.service.fleet, worker_group, rank, &coordinating.loop_end) => Outcome::RetryableFailure(writer, cause),
         Err(outcome) = coordinating.renew() => outcome,
@@ -113,15 +103,16 @@ pub(crate) async fn run(
         if matches!(&outcome, Outcome::RetryableFailure(_, RetryableFailure::OtherPlan)) {
             let _ = lease.renewed_during(blocklist.other_plans.find(&lease.service.fleet, &executor)).await;
         }
-        coordinating.called().into_iter().for_each(|other| executor.send(other, Body::Stop));
-        executor.leave();
-        timings.note_epoch(&executor, began.elapsed());
+        start::stop(&lease.service, &executor);
+        if matches!(outcome, Outcome::RetryableFailure(..)) && coordinating.loop_end.has_begun() {
+            course.note_end(&executor, &coordinating.loop_end.split_pool);
+        }
     }
     outcome
 }
 
 impl Coordinating<'_> {
-    async fn work(&self, gathered: &Gathered, blocklist: &Blocklist, timings: &Timings) -> Result<Infallible, Outcome> {
+    async fn work(&self, blocklist: &Blocklist, course: &Course) -> Result<Infallible, Outcome> {
         let (service, record) = (&self.lease.service, self.lease.record());
         let Beginning { head, replay, replacements, submission } = self.await_beginning(&record).await;
         let (submission, is_newest) = (&*submission, submission.refreshed_for == self.submission.refreshed_for);
@@ -134,19 +125,15 @@ impl Coordinating<'_> {
             return Err(Outcome::Done);
         }
 
-        let (fence, backlog) = (self.lease.fence, self.lease.reservation.outlook().backlog);
-        let identity = Identity { fence, coordinator: self.rank, crash_scope: self.crash_scope.clone(), backlog };
-        let start = Start {
-            revision: if is_newest { replan::revision(&record) } else { Default::default() },
-            first: head.version + 1,
-            new_tables: head.new_tables.clone(),
-            ..start_of(service, &record, submission, self.worker_group, blocklist, identity)
-        };
-        let began = Instant::now();
-        let started = start_worker_group(service, start, &self.loop_end).await;
-        let (executor, holdings) = started.map_err(|(reporter, cause)| Outcome::RetryableFailure(reporter, cause))?;
-        let start_time = began.elapsed();
-        let (recovery, split_pool) = (timings.recovery(&executor), &self.loop_end.split_pool);
+        let crash_scope = &self.crash_scope;
+        let setting = Setting { lease: self.lease, submission, is_newest, head: &head, blocklist, crash_scope };
+        let (start, began) = (setting.describe(&record, self.worker_group), Instant::now());
+        let joined = start::join_all(service, start, self.loop_end.clone()).await;
+        let (executor, holdings) = joined.map_err(|(reporter, cause)| Outcome::RetryableFailure(reporter, cause))?;
+        let (start_time, split_pool) = (began.elapsed(), &self.loop_end.split_pool);
+        let (keepers, evens_out) = course.for_recovery();
+        let (evens_out, is_hurried) = (evens_out || executor.start.is_tight, record.fruitless_epochs() > 2);
+        let recovery = (record.epoch > 1).then_some(Recovery { keepers: &keepers, evens_out, is_hurried });
         let work =
             preparation::share_out(&service.fleet, &executor, submission, holdings, &head, recovery, split_pool).await;
         if record.epoch > 1 {
@@ -166,8 +153,7 @@ impl Coordinating<'_> {
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         *self.loop_end.outdated_first.lock() = Some(head.version + 1).filter(|&first| submission.is_outdated_in(first));
         self.loop_end.begin(&executor, &head, replacements, work);
-        let more_workers =
-            scale_out::look_for_workers(self.lease, &self.loop_end, submission, gathered, blocklist, timings);
+        let steering = Steering { setting, executor: &executor, loop_end: &self.loop_end, course, start_time };
         let has_stream = submission.has_stream();
         let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
         let retention = Retention::new(retained_versions, &head);
@@ -176,7 +162,7 @@ impl Coordinating<'_> {
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
-            ended = Saver::new(self.lease, &self.loop_end, head, replay.as_ref(), &retention, has_stream).run() => ended?,
+            ended = Saver::new(self.lease, &self.loop_end, head.clone(), replay.as_ref(), &retention, has_stream).run() => ended?,
             never = self.loop_end.run(&executor, self.lease, submission, stop_after) => match never {},
             never = progress::report(self.lease, &self.loop_end, &executor) => match never {},
             reviewed = self.review(replay.as_ref()) => reviewed?,
@@ -184,8 +170,7 @@ impl Coordinating<'_> {
             refreshed = refresh::run(self.lease, &self.loop_end, &retention) => refreshed?,
             retained = retention.run(self.lease), if lost.is_none() => retained?,
             served = probation::serve(self.lease), if is_on_probation => served?,
-            () = more_workers, if !is_on_probation => {}
-            moved = stragglers::even_out(self.lease, &self.loop_end, &executor, start_time), if lost.is_none() => moved?,
+            () = steering.run(), if !is_on_probation => {}
             planned = replan::improve(self.lease, &self.loop_end, &executor, planned_until), if lost.is_none() => planned?,
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);
@@ -227,25 +212,6 @@ impl Coordinating<'_> {
         Ok(Beginning { head, replay, replacements, submission })
     }
 
-    fn called(&self) -> Vec<Rank> {
-        fan_out::called_by_coordinator(&self.lease.service.tuning, self.worker_group.len(), self.rank)
-    }
-
-    async fn heartbeat(&self, rank: Rank) -> Result<Infallible, RetryableFailure> {
-        loop {
-            sleep(HEARTBEAT_GAP).await;
-            fan_out::heartbeat(
-                &self.lease.service.fleet,
-                self.worker_group,
-                rank,
-                self.lease.fence,
-                self.lease.reservation.outlook().backlog,
-                self.loop_end.has_begun(),
-            )
-            .await?;
-        }
-    }
-
     async fn renew(&self) -> Result<Infallible, Outcome> {
         let service = &self.lease.service;
         let began = Instant::now();
@@ -259,9 +225,12 @@ impl Coordinating<'_> {
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let must_leave = match service.executors.get(self.lease.fence) {
-                Some(executor) => executor.must_leave(),
+                Some(executor) => {
+                    executor.give_notice();
+                    executor.must_leave()
+                }
                 None if self.loop_end.has_begun() => true,
-                None => fan_out::is_past_grace(&service.fleet, &self.submission.demand, self.worker_group.len(), began),
+                None => service.fleet.is_draining() && (self.awaits_mending() || began.elapsed() > USUAL_STAY),
             };
             if must_leave {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
@@ -364,75 +333,4 @@ impl Coordinating<'_> {
             }
         }
     }
-}
-
-/// What tells an epoch from the others of its run.
-pub(crate) struct Identity {
-    pub fence: Fence,
-    pub coordinator: Rank,
-    pub crash_scope: CrashScope,
-    pub backlog: Duration,
-}
-
-/// That of the record's epoch, if it begins with version 1 and the run's first plan.
-pub(crate) fn start_of(
-    service: &CoordinatorService,
-    record: &RunRecord,
-    submission: &Submission,
-    worker_group: &[Member],
-    blocklist: &Blocklist,
-    Identity { fence, coordinator, crash_scope, backlog }: Identity,
-) -> Start {
-    let fallback = record.replans.fallback();
-    let sizing = sharding::sizing_of_run(service, record, fallback, worker_group);
-    let layout = sharding::layout_of_run(record, fallback);
-    let is_piecemeal = fallback == Some(Fallback::Piecemeal);
-    let is_tight = is_piecemeal || sharding::is_tight(service, submission, &layout, worker_group);
-    Start {
-        run: record.run.clone(),
-        crash_scope,
-        epoch: record.epoch,
-        fence,
-        worker_group: worker_group.to_vec(),
-        coordinator,
-        definition: submission.definition.clone(),
-        copies: submission.inputs.iter().map(|input| input.copy()).collect(),
-        copies_of: submission.inheritance.lender.as_ref().unwrap_or(&record.run).clone(),
-        demand: submission.demand.clone(),
-        backlog,
-        sizing,
-        revision: Default::default(),
-        is_tight,
-        may_be_slow: record.may_be_slow,
-        is_frugal: fallback.is_some(),
-        is_piecemeal,
-        may_estimate: !blocklist.has_overestimated,
-        capacities: layout.capacities(&record.workers),
-        parts_each: if is_tight { usize::MAX } else { sharding::parts_each(service, submission, worker_group) },
-        owners: layout.owners(&record.workers),
-        tuning: service.tuning.within(service.executors.memory.budget_bytes),
-        may_restore: !blocklist.has_damaged_cache,
-        first: 1,
-        new_tables: Default::default(),
-    }
-}
-
-/// No frame may be sent until every worker is ready to receive it. A failure comes with its reporter.
-pub(crate) async fn start_worker_group(
-    service: &CoordinatorService,
-    start: Start,
-    loop_end: &Arc<LoopEnd>,
-) -> Result<(Arc<Executor>, Vec<Holdings>), (Rank, RetryableFailure)> {
-    let (worker_group, rank) = (start.worker_group.clone(), start.coordinator);
-    let request = Request::Start(Box::new(start.clone()));
-    let start_other = |other| fan_out::start(&service.fleet, &worker_group, rank, other, &request);
-    let called = fan_out::called_by_coordinator(&service.tuning, worker_group.len(), rank);
-    let others: Vec<_> = called.into_iter().map(start_other).collect();
-    let (joined, executor) =
-        join(try_join_all(others), Executor::join(&service.executors, start, Some(loop_end.clone()))).await;
-    let executor = executor.map_err(|cause| (rank, cause.into()))?;
-    let mut holdings = BTreeMap::from_iter(joined?.into_iter().flatten());
-    holdings.insert(rank, executor.holdings());
-    assert!(holdings.keys().copied().eq(0..worker_group.len()), "the hubs answer for the whole worker group");
-    Ok((executor, holdings.into_values().collect()))
 }

@@ -13,7 +13,11 @@ use baton_runtime::RetryableFailure;
 use baton_store::LocalStores;
 use tokio::time::{sleep, timeout};
 
-use crate::{Offer, Request, offer::TIME_TO_CLAIM, worker_group::first_available};
+use crate::{
+    Offer, Request,
+    offer::TIME_TO_CLAIM,
+    worker_group::{first_available, lot},
+};
 
 /// Workers of so many other machines are asked whether this one is cut off, and get so long to answer.
 const BYSTANDERS: usize = 8;
@@ -66,8 +70,9 @@ pub(crate) async fn hand_over(fleet: &Fleet, record: &RunRecord, placement: Opti
 /// Asks the `candidates` in turn to coordinate a run that this worker has given up, until one will.
 pub(crate) async fn find_successor(fleet: &Fleet, record: &RunRecord, candidates: &[Member]) {
     let mut successors = Vec::from_iter(candidates.iter().filter(|it| it.name != fleet.me.name && !it.draining));
-    successors
-        .sort_by_cached_key(|member| (record.retry_status.unable.contains(&member.name), fleet.is_suspect(member)));
+    successors.sort_by_cached_key(|member| {
+        (record.retry_status.unable.contains(&member.name), fleet.is_suspect(member), lot(fleet, member))
+    });
     for successor in successors {
         if matches!(
             fleet.call(successor, &Request::Coordinate { id: record.run.id.clone(), offer: None }).await,

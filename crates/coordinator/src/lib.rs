@@ -6,14 +6,14 @@
 //! | files | what they hold |
 //! | --- | --- |
 //! | `takeover`, `reconciler`, `offer` | finding the runs that have no coordinator, and getting them admitted |
-//! | `coordinate`, `epoch`, `lease` | one epoch after another; one of them; and its fenced writes to the record |
+//! | `coordinate`, `epoch`, `start`, `lease` | one epoch after another; one of them; its workers' joining; its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
-//! | `preparation`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
-//! | `replicas`, `timings` | copying a replicated table to the workers that lack it; what it costs to read rows again |
+//! | `preparation`, `balance`, `keepers`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
+//! | `handover`, `replicas` | copying prepared rows between workers; a replicated table to those that lack it |
 //! | `loop_end`, `batch_log`, `inherited_batches`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given` | the checkpoint that a fork begins with, and amendments |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
-//! | `stragglers`, `scale_out`, `replan` | ending an epoch on purpose: for stragglers, for more workers, for a better plan |
+//! | `target/`, `replan` | ending an epoch on purpose: for other workers or shares, which a standby prepares; for a better plan |
 //! | `failures`, `unreadable`, `other_plans` | machines that keep failing, cannot read or spill, or are of another release |
 //! | `pauses`, `standstill` | runs that wait for room, for a batch or for a copy; runs that keep failing, while others wait |
 //! | `quarantine`, `probation` | runs that crash workers |
@@ -22,6 +22,7 @@
 //! | `query` | the epochs of a query, which has no record and saves nothing |
 //! | `readings` | a run's counts of rows and time, which are archived when it ends |
 
+mod balance;
 mod batch_log;
 mod contents;
 mod coordinate;
@@ -32,8 +33,10 @@ mod failures;
 mod fallback;
 mod forecast;
 mod given;
+mod handover;
 mod hindrances;
 mod inherited_batches;
+mod keepers;
 mod lease;
 mod loop_end;
 mod obstacles;
@@ -54,15 +57,14 @@ mod replay;
 mod replicas;
 mod retention;
 mod saver;
-mod scale_out;
 mod sharding;
 mod splits;
 mod stalled_disks;
 mod standstill;
-mod stragglers;
+mod start;
 mod streams;
 mod takeover;
-mod timings;
+mod target;
 mod topics;
 mod unreadable;
 mod work_stealing;

@@ -26,7 +26,7 @@ use baton_submission::Submission;
 use bytes::Bytes;
 use futures::future::join4;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     given::Replacements,
@@ -41,11 +41,13 @@ use crate::{
     worker_group::{Shortage, one_machine},
 };
 
-const SAVED_POLL: Duration = Duration::from_millis(10);
+const SAVED_POLL: Duration = Duration::from_millis(4);
 
 pub(crate) struct LoopEnd {
     pub ledger: Shared<LoopLedger>,
     pub split_pool: SplitPool,
+    /// The workers that stop or drain, and since when that is known.
+    pub leavers: Shared<BTreeMap<Rank, Instant>>,
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
@@ -89,6 +91,7 @@ impl LoopEnd {
         Self {
             ledger: Shared::new(Ledger::new(workers, 1, 0, 0)),
             split_pool,
+            leavers: Shared::default(),
             outgrown_at: Mutex::default(),
             tracks_errors,
             batches: Batches::default(),
@@ -418,6 +421,10 @@ impl Feedback for LoopEnd {
 
     fn hindrance(&self, reporter: Rank, hindrance: Option<Hindrance>) {
         self.hindrances.lock().note(reporter, hindrance);
+    }
+
+    fn notice(&self, leaver: Rank) {
+        self.leavers.update(|leavers| _ = leavers.entry(leaver).or_insert_with(Instant::now));
     }
 
     fn fault(&self, reporter: Rank, version: Version, fault: Fault) {

@@ -1,7 +1,7 @@
 //! In a rolling upgrade, the workers of the other release may plan a run differently. All of them are left out at once. To
 //! find them one by one would take a wide run hundreds of epochs. If they have more machines, one of them takes the run over.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use baton_cluster::{Fleet, machines};
 use baton_protocol::copies::Member;
@@ -10,8 +10,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 /// The [life](Member::life) of each such worker. One that has restarted may have been upgraded.
-#[derive(Default)]
-pub(crate) struct OtherPlans(Mutex<BTreeMap<String, u64>>);
+#[derive(Clone, Default)]
+pub(crate) struct OtherPlans(Arc<Mutex<BTreeMap<String, u64>>>);
 
 impl OtherPlans {
     /// Asks all workers of an epoch, one of which has made another plan. A call that fails says nothing of a worker's

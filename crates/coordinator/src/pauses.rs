@@ -15,7 +15,6 @@ use baton_protocol::{
     reasons::{Code, Reason},
     record::RunRecord,
     replans::Lack,
-    scale_out::Width,
     view::Phase,
 };
 use baton_runtime::{Reply, Request};
@@ -30,6 +29,7 @@ use crate::{
     old_batches::{Unconfirmed, copy_here},
     replay::checkpoint_of,
     streams,
+    worker_group::Leavers,
     worker_group::{self, Blocklist, one_machine},
 };
 
@@ -265,8 +265,8 @@ async fn has_more_room(
     }
     let mut blocklist = Blocklist::default();
     shortfall.full_disks.iter().for_each(|name| blocklist.block(name));
-    let width = Width { enough: shortfall.wanted_workers, wanted: shortfall.wanted_workers };
-    let gathered = worker_group::gather(service, &record.workers, width, submission, &blocklist);
+    let width = worker_group::Width::exactly(shortfall.wanted_workers);
+    let gathered = worker_group::gather(service, &record.workers, width, submission, &blocklist, Leavers::Go);
     let Ok(gathered) = gathered.await else { return false };
     // This worker is in any group that it gathers, and may only have taken the place of a smaller one.
     shortfall.is_relieved_by(&gathered.worker_group) && shortfall.may_be_relieved_by(&members, &record.workers)

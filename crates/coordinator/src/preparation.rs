@@ -9,7 +9,11 @@ use baton_protocol::{Rank, checkpoint::Head};
 use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise};
 use baton_submission::Submission;
 
-use crate::{replicas, splits::Scan, timings::Recovery, work_stealing::SplitPool};
+use crate::{
+    replicas,
+    splits::{Recovery, Scan},
+    work_stealing::SplitPool,
+};
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
 /// The splits that are held back go into `split_pool`.
@@ -19,7 +23,7 @@ pub(crate) async fn share_out(
     submission: &Submission,
     mut holdings: Vec<Holdings>,
     head: &Head,
-    recovery: Option<Recovery>,
+    recovery: Option<Recovery<'_>>,
     split_pool: &SplitPool,
 ) -> (Work, Vec<Work>) {
     let mut copies = replicas::promise(&executor.plan, &mut holdings);
@@ -38,7 +42,7 @@ fn decide(
     submission: &Submission,
     holdings: &[Holdings],
     head: &Head,
-    recovery: Option<Recovery>,
+    recovery: Option<Recovery<'_>>,
     split_pool: &SplitPool,
 ) -> (Work, Vec<Work>) {
     let (plan, start) = (&*executor.plan, &executor.start);
@@ -64,7 +68,7 @@ struct Preparation<'a> {
     start: &'a Start,
     submission: &'a Submission,
     holdings: &'a [Holdings],
-    recovery: Option<Recovery>,
+    recovery: Option<Recovery<'a>>,
     split_pool: &'a SplitPool,
     /// What is the same for every worker.
     common: Work,
@@ -93,6 +97,7 @@ impl Preparation<'_> {
             }
             // Two builds scatter the rows differently, so parts of one cannot be mixed with parts of another.
             Placement::Scattered if holdings.any(|held| held != holding(0)) => Supply::Build,
+            Placement::Coordinator if holding(self.start.coordinator).is_some() => Supply::Held,
             _ if (0..self.holdings.len()).all(|rank| holding(rank).is_some()) => Supply::Held,
             _ => Supply::Build,
         };

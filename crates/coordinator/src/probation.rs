@@ -55,6 +55,7 @@ pub(crate) fn narrow(fleet: &Fleet, gathered: &mut Gathered, crashed_machine: &s
     let elsewhere = gathered.worker_group.iter().find(|member| member.machine != crashed_machine);
     gathered.successor = elsewhere.filter(|_| me.machine == crashed_machine).cloned();
     gathered.worker_group.retain(|member| member.name == me.name);
+    gathered.leavers.clear();
     gathered.needs_another_coordinator = false;
 }
 

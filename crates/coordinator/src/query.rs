@@ -24,11 +24,11 @@ use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use tokio::{sync::mpsc::Sender, time::sleep};
 
 use crate::{
-    CoordinatorService, epoch, fallback,
+    CoordinatorService, fallback,
     given::Replacements,
     loop_end::LoopEnd,
-    preparation, scale_out, sharding,
-    worker_group::{self, Blocklist},
+    preparation, sharding, start,
+    worker_group::{self, Blocklist, Leavers, Width},
 };
 
 /// So many epochs may end for a machine's fault. No crash is held against a query, so this bounds the harm of one that causes them.
@@ -106,10 +106,12 @@ impl Answering<'_> {
     async fn gather(&self, placement: &[String], blocklist: &Blocklist) -> Vec<Member> {
         let (Self { service, submission, .. }, fleet) = (self, &self.service.fleet);
         if submission.demand.workers > 1 {
-            let mut width = scale_out::width(fleet, &self.record, submission);
+            let mut width = Width::of(fleet, &self.record, submission);
             // Those that the scheduler has chosen have the input in their caches, so this worker takes the place of none.
             width.wanted += usize::from(!placement.contains(&fleet.me.name));
-            if let Ok(gathered) = worker_group::gather(service, placement, width, submission, blocklist).await {
+            if let Ok(gathered) =
+                worker_group::gather(service, placement, width, submission, blocklist, Leavers::Go).await
+            {
                 return gathered.worker_group;
             }
         }
@@ -172,10 +174,10 @@ impl Answering<'_> {
         let heartbeats = FuturesUnordered::from_iter(called.iter().copied().chain([rank]).map(heartbeat));
         let work = async {
             let crash_scope = CrashScope::outside_epochs(record.tag(), &CrashLog::default());
-            let epoch = epoch::Identity { fence, coordinator: rank, crash_scope, backlog: backlog() };
-            let start = epoch::start_of(service, record, submission, worker_group, blocklist, epoch);
+            let epoch = start::Identity { fence, crash_scope, backlog: backlog() };
+            let start = start::describe(service, record, submission, worker_group, blocklist, epoch);
             let (executor, holdings) =
-                epoch::start_worker_group(service, start, &loop_end).await.map_err(|it| Stop::Failed(it.0, it.1))?;
+                start::join_all(service, start, loop_end.clone()).await.map_err(|it| Stop::Failed(it.0, it.1))?;
             let (head, pool) = (Head::default(), &loop_end.split_pool);
             let work = preparation::share_out(fleet, &executor, submission, holdings, &head, None, pool).await;
             loop_end.begin(&executor, &head, Replacements::default(), work);

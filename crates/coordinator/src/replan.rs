@@ -49,8 +49,7 @@ pub(crate) async fn improve(
         if iterations == 0 {
             return pending().await;
         }
-        let mut asked = fan_out::called_by_coordinator(&start.tuning, start.worker_group.len(), start.coordinator);
-        asked.push(start.coordinator);
+        let asked = crate::start::asked(start);
         let Some(counts) = fan_out::statistics(&service.fleet, start, asked, stretches - 1, Vec::new()).await else {
             continue;
         };

@@ -4,9 +4,9 @@
 use baton_cluster::Fleet;
 use baton_plan::{Placement, Plan, TableId};
 use baton_protocol::Rank;
-use baton_runtime::{Executor, Holding, Holdings, Movable};
+use baton_runtime::{Executor, Holding, Holdings, Key};
 
-use crate::stragglers;
+use crate::handover::{self, Transfer};
 
 /// If a holder had to serve more workers than this, they would have the table sooner by building it together.
 const MOST_COPIES_EACH: usize = 3;
@@ -47,8 +47,9 @@ pub(crate) async fn copy(
     replicas: Vec<Replica>,
     holdings: &mut [Holdings],
 ) -> bool {
-    let moves = replicas.iter().map(|it| (it.from, it.to, Movable::Whole(executor.plan.tables[it.table].fingerprint)));
-    let arrivals = stragglers::copy(fleet, &executor.start, moves.collect()).await;
+    let Executor { plan, start, .. } = executor;
+    let transfer = |it: &Replica| Transfer { part: Key::whole(plan, it.table, &[]), from: it.from, to: it.to };
+    let arrivals = handover::copy(fleet, start, start, &Vec::from_iter(replicas.iter().map(transfer))).await;
     for (replica, _) in replicas.iter().zip(&arrivals).filter(|(_, has_arrived)| !**has_arrived) {
         holdings[replica.to].tables.remove(&replica.table);
     }

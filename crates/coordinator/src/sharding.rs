@@ -35,6 +35,29 @@ pub(crate) fn layout(service: &CoordinatorService, rows: u64, footprint_bytes: u
     Layout { homes: names(worker_group), shards: worker_group.len() * shards_each.max(to_fit), moved: BTreeMap::new() }
 }
 
+/// Gives the run this worker group. It goes on with the `wished` layout, or else with its own, if that suits.
+pub(crate) fn regroup(
+    service: &CoordinatorService,
+    record: &mut RunRecord,
+    submission: &Submission,
+    (worker_group, wished): (&[Member], Option<&Layout>),
+) {
+    record.workers = names(worker_group);
+    let suitable = wished.into_iter().chain([&record.layout]).find(|layout| layout.suits(&record.workers)).cloned();
+    let mut next =
+        suitable.unwrap_or_else(|| layout(service, submission.rows, submission.footprint_bytes, worker_group));
+    next.seat(&record.workers);
+    if !is_same_size(&next, &record.layout) {
+        record.replans.forget();
+    }
+    record.layout = next;
+}
+
+/// Whether the planner is told the same of both.
+pub(crate) fn is_same_size(one: &Layout, other: &Layout) -> bool {
+    (one.shards, one.homes.len()) == (other.shards, other.homes.len())
+}
+
 /// The run's layout with this `fallback`. The last one has all the shards that it can, as the footprint was misjudged.
 pub(crate) fn layout_of_run(record: &RunRecord, fallback: Option<Fallback>) -> Layout {
     let Layout { homes, shards, .. } = &record.layout;

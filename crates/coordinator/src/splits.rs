@@ -12,14 +12,14 @@ use std::{
 
 use baton_connectors::{Cut, File, Split, split_like};
 use baton_plan::{Plan, Route, Scope, Source, Stage, StageId, TableId, Target};
-use baton_protocol::{
-    Digest, Rank,
-    balance::{Job, Slack, balance, cheapest},
-};
-use baton_runtime::{Executor, Holding, Holdings, SplitKey, Start, Waves, is_resumable, is_split_wise};
+use baton_protocol::{Digest, Rank};
+use baton_runtime::{Executor, Holding, Holdings, Key, SplitKey, Start, Waves, is_resumable, is_split_wise};
 use baton_submission::Submission;
 
-use crate::timings::Recovery;
+use crate::{
+    balance::{Job, Slack, balance},
+    keepers::Keepers,
+};
 
 /// An input is cut into at least this many splits, and into so many for each worker; if its size allows. One split more
 /// then slows a worker by a sixteenth, so a dead worker's splits can be spread without holding every iteration up.
@@ -39,6 +39,17 @@ const MOST_HALVINGS: u32 = 3;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
 
+/// How an epoch that is not its run's first shares out the splits. A first one makes the shares even, for later runs too.
+#[derive(Clone, Copy)]
+pub(crate) struct Recovery<'a> {
+    /// Of several workers that have a split, this one goes on with it.
+    pub keepers: &'a Keepers,
+    /// Whether rows are read again to make the shares even. Otherwise that is left to a standby.
+    pub evens_out: bool,
+    /// The last two epochs have saved nothing. Only whole splits outlast an epoch, so they should be small.
+    pub is_hurried: bool,
+}
+
 /// One stage that reads inputs, and what the worker group has kept.
 pub(crate) struct Scan<'a> {
     pub executor: &'a Executor,
@@ -52,7 +63,7 @@ pub(crate) struct Scan<'a> {
     pub wanted: &'a [Target],
     /// For those that are sharded, the shards that do.
     pub shards: &'a BTreeMap<Target, BTreeSet<usize>>,
-    pub recovery: Option<Recovery>,
+    pub recovery: Option<Recovery<'a>>,
 }
 
 /// Who has what of one stage's splits.
@@ -224,15 +235,22 @@ impl Scan<'_> {
         let worths = Vec::from_iter(splits.iter().map(worth_of_holders));
         let job = |(split, worth): (&Assigned, &BTreeMap<Rank, (usize, usize)>)| {
             let best = worth.values().max();
-            let holders = worth.iter().filter(|(_, worth)| Some(*worth) == best).map(|(&rank, _)| rank).collect();
+            let mut holders = Vec::from_iter(worth.iter().filter(|it| Some(it.1) == best).map(|(&rank, _)| rank));
+            if let Some(Recovery { keepers, .. }) = self.recovery.filter(|_| holders.len() > 1)
+                && let Some(name) = split.in_tables.iter().find_map(|it| keepers.of(Key::split(self.plan, it.0, it.1)))
+                && let Some(&keeper) = holders.iter().find(|&&rank| self.start.worker_group[rank].name == name)
+            {
+                holders = vec![keeper];
+            }
             Job { weight: split.split.bytes(), holders }
         };
         let (jobs, capacities) = (Vec::from_iter(splits.iter().zip(&worths).map(job)), &self.start.capacities);
-        let chosen = match self.recovery {
-            _ if !stays => balance(&jobs, capacities, Slack::LARGE),
-            Some(Recovery { prices, .. }) => cheapest(&jobs, capacities, prices, self.shares_that_fit(splits)),
-            None => balance(&jobs, capacities, Slack::SMALL),
+        let slack = match self.recovery {
+            _ if !stays => Slack::LARGE,
+            Some(Recovery { evens_out: false, .. }) => Slack::fitting(self.shares_that_fit(splits)),
+            _ => Slack::SMALL,
         };
+        let chosen = balance(&jobs, capacities, slack);
         for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
             split.rank = rank;
             let is_kept = |key: &(TableId, SplitKey)| rows.get(key).is_some_and(|holders| holders.contains(&rank));

@@ -13,7 +13,6 @@ use baton_inputs::{Arrival, Asking, DataRoot, InputScope, pin_batches};
 use baton_plan::{Graph, Scope, Source};
 use baton_protocol::{
     Digest, Rank, Version,
-    balance::{Job, Slack, balance},
     batch_digests::BatchDigest,
     cuts::TopicCut,
     pause::Condition,
@@ -30,6 +29,7 @@ use tokio::{
 
 use crate::{
     CoordinatorService,
+    balance::{Job, Slack, balance},
     batch_log::BatchLog,
     lease::Lease,
     splits::{MAX_SPLIT_BYTES, MOST_SPLITS},

@@ -6,21 +6,18 @@
 use std::collections::BTreeMap;
 
 use baton_plan::{StageId, TableId};
-use baton_protocol::{
-    Rank,
-    balance::{Job, Slack, balance},
-};
-use baton_runtime::{Movable, Piece, SplitKey, Start, Work};
+use baton_protocol::Rank;
+use baton_runtime::{Piece, SplitKey, Start, Work};
 use parking_lot::Mutex;
 
-use crate::splits::Assignment;
+use crate::{balance::Slack, splits::Assignment};
 
 /// See the module. It also knows who ends up with each split whose rows are kept.
 #[derive(Default)]
 pub(crate) struct SplitPool(Mutex<BTreeMap<StageId, Pool>>);
 
 /// The worker of a split, its key in each table that keeps its rows, and its size.
-type Owned = (Rank, Vec<(TableId, SplitKey)>, u64);
+pub(crate) type Owned = (Rank, Vec<(TableId, SplitKey)>, u64);
 
 /// Of one stage.
 struct Pool {
@@ -106,19 +103,13 @@ impl SplitPool {
         self.0.lock().get_mut(&stage)?.take(wave, rank)
     }
 
-    /// The rows of `tables` that must change hands, from whom and to whom, for the workers to have these capacities.
-    pub fn moves(&self, tables: &[TableId], capacities: &[u64]) -> Vec<(Rank, Rank, Movable)> {
-        let mut moves = Vec::new();
-        for pool in self.0.lock().values() {
-            let jobs = pool.splits.iter().map(|&(owner, _, weight)| Job { weight, holders: vec![owner] });
-            for ((from, keys, _), to) in
-                pool.splits.iter().zip(balance(&Vec::from_iter(jobs), capacities, Slack::SMALL))
-            {
-                let moved = keys.iter().filter(|(table, _)| *from != to && tables.contains(table));
-                moves.extend(moved.map(|&(table, key)| (*from, to, Movable::Split(table, key))));
-            }
-        }
-        moves
+    /// For each stage, its splits that have rows in one of these `tables`, with their keys in those alone.
+    pub fn owned(&self, tables: &[TableId]) -> Vec<Vec<Owned>> {
+        let in_tables = |(owner, keys, bytes): &Owned| {
+            let keys = Vec::from_iter(keys.iter().copied().filter(|(table, _)| tables.contains(table)));
+            (!keys.is_empty()).then_some((*owner, keys, *bytes))
+        };
+        self.0.lock().values().map(|pool| pool.splits.iter().filter_map(in_tables).collect()).collect()
     }
 }
 

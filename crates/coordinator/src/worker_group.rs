@@ -9,12 +9,13 @@ use std::{
 
 use baton_cluster::{Fleet, machines, partial_partitions};
 use baton_protocol::{
-    Rank,
+    Digest, Rank,
     admission::WorkerRing,
+    bounds::MAX_RUN_WORKERS,
     copies::{DURABLE_COPIES, Member},
     partial_partitions::workers_to_exclude,
     reasons::{Code, Reason},
-    scale_out::Width,
+    record::RunRecord,
 };
 use baton_runtime::RetryableFailure;
 use baton_store::LocalStores;
@@ -38,6 +39,51 @@ const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
 /// A worker gets only this long to answer if another of its machine has just been lost.
 const NEIGHBOUR_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// Any recovery does without up to one in so many of a run's workers. That of a large run may do without nearly half.
+const MISSING_DIVISOR: usize = 16;
+
+/// How many workers an epoch should have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Width {
+    /// If so many of the run's own answer, it takes no others. All would wait while those get the replicated tables,
+    /// so they are left to a standby.
+    pub enough: usize,
+    /// It takes no more.
+    pub wanted: usize,
+}
+
+impl Width {
+    /// That of the run's next epoch.
+    pub fn of(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> Self {
+        let (layout, demand) = (&record.layout, &submission.demand);
+        // The demand is a generous guess.
+        let (homes, to_fit) =
+            (layout.homes.len(), (demand.bytes / 2).max(submission.footprint_bytes) / fleet.me.table_bytes.max(1));
+        let spare = if layout.is_fine() { homes.saturating_sub((homes / 2 + 1).max(to_fit as usize + 1)) } else { 0 };
+        Self::new(demand.workers.min(MAX_RUN_WORKERS), (homes, spare), fleet.size())
+    }
+
+    pub fn exactly(workers: usize) -> Self {
+        Self { enough: workers, wanted: workers }
+    }
+
+    /// For a run that `asks` for so many of the `listed` workers, and whose shards have so many `homes` so far. A few
+    /// workers more than that would cost it all its shards. The others have room for the rows of so many `spare` ones.
+    fn new(asks: usize, (homes, spare): (usize, usize), listed: usize) -> Self {
+        let wanted = if (homes + 1..homes + homes / 4).contains(&asks.min(listed)) { homes } else { asks };
+        let may_lack = if wanted.min(listed) <= homes { spare.max(homes / MISSING_DIVISOR) } else { 0 };
+        Self { enough: if may_lack > 0 { homes - may_lack } else { wanted }, wanted }
+    }
+}
+
+/// What becomes of the workers of a placement that stop or drain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Leavers {
+    /// They have rows that the loop would otherwise wait for. A standby will relieve them.
+    Stay,
+    Go,
+}
+
 /// A worker may say this only if [`Fleet::is_outage`].
 pub(crate) fn one_machine() -> Reason {
     Reason::new(Code::TooFewWorkers, "too few workers: a run needs two machines to be saved, and only one is in reach")
@@ -45,7 +91,7 @@ pub(crate) fn one_machine() -> Reason {
 
 /// Blame for retryable failures that no death explains, nor any partial partition: a link that only loses packets, or a
 /// machine's own fault.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Blocklist {
     blame: BTreeMap<String, (u32, Instant)>,
     /// After a power cut every disk may have a torn table, and each would otherwise cost an epoch of its own.
@@ -137,8 +183,8 @@ pub(crate) fn names(worker_group: &[Member]) -> Vec<String> {
 /// The workers for an epoch.
 pub(crate) struct Gathered {
     pub worker_group: Vec<Member>,
-    /// The least worker group that is worth ending the epoch for.
-    pub worth_growing_to: usize,
+    /// Those of it that stop or drain.
+    pub leavers: Vec<Rank>,
     /// Whether the coordinator is the only one of it that cannot read the run's inputs.
     pub needs_another_coordinator: bool,
     /// The workers that were asked and did not answer, as they were listed before that.
@@ -170,13 +216,24 @@ pub(crate) async fn gather(
     width: Width,
     submission: &Submission,
     blocklist: &Blocklist,
+    leavers: Leavers,
 ) -> Result<Gathered, Alone> {
     let fleet = &service.fleet;
     let members = fleet.refresh().await.unwrap_or_else(|_| fleet.known());
     let has_second_machine = AtomicBool::new(false);
+    let ask = |leavers| {
+        ask_in_turn(service, &members, (placement, leavers), width, submission, blocklist, &has_second_machine)
+    };
+    let asking = async {
+        let gathered = ask(leavers).await?;
+        // They could hand their rows over to no epoch that can save.
+        let stayers = gathered.worker_group.iter().enumerate().filter(|(rank, _)| !gathered.leavers.contains(rank));
+        let is_in_vain = !gathered.leavers.is_empty() && machines(stayers.map(|(_, it)| it)) < DURABLE_COPIES;
+        if is_in_vain { ask(Leavers::Go).await } else { Ok(gathered) }
+    };
     tokio::select! {
         biased;
-        gathered = ask_in_turn(service, &members, placement, width, submission, blocklist, &has_second_machine) => gathered,
+        gathered = asking => gathered,
         () = until_found_alone(fleet, &members, &has_second_machine) => Err(Alone),
     }
 }
@@ -217,7 +274,7 @@ pub(crate) async fn reaches_second_machine(fleet: &Fleet) -> bool {
 async fn ask_in_turn(
     service: &CoordinatorService,
     members: &[Member],
-    placement: &[String],
+    (placement, leavers): (&[String], Leavers),
     Width { enough, wanted }: Width,
     submission: &Submission,
     blocklist: &Blocklist,
@@ -227,20 +284,25 @@ async fn ask_in_turn(
     let is_placed = |member: &Member| placement.binary_search(&member.name).is_ok();
     let placed = members.iter().filter(|member| is_placed(member));
     let doubted = labels(placed.filter(|member| member.machine != fleet.me.machine && fleet.is_suspect(member)));
+    let may_be_leaving = |member: &Member| leavers == Leavers::Stay && is_placed(member);
     let health_check = async |member: &Member| {
         let time_limit = if doubted.contains(&*member.machine) { NEIGHBOUR_TIMEOUT } else { Duration::MAX };
-        let answer = timeout(time_limit, fleet.health_check(member)).await;
+        let answer = timeout(time_limit, fleet.health_of(member)).await;
         let answer = answer.inspect_err(|_| fleet.suspect(&member.name)).ok().flatten();
-        has_second_machine.fetch_or(answer.is_some() && member.machine != fleet.me.machine, Relaxed);
+        let answer = answer.filter(|(is_leaving, _)| !is_leaving || may_be_leaving(member));
+        has_second_machine.fetch_or(
+            answer.as_ref().is_some_and(|(is_leaving, _)| !is_leaving) && member.machine != fleet.me.machine,
+            Relaxed,
+        );
         answer
     };
     // The gaps in a placement are filled as the scheduler fills them, so that later runs find this one's tables.
     let mut others = Vec::from_iter(WorkerRing::new(members, &submission.demand).around(placement));
-    others.retain(|member| !member.draining && member.name != fleet.me.name);
+    others.retain(|member| (!member.draining || may_be_leaving(member)) && member.name != fleet.me.name);
 
     let mut worker_group = vec![fleet.me.clone()];
     let (mut untried, mut reports) = (others.clone(), BTreeMap::new());
-    let mut has_partial_partition = !fleet.partial_partitions.names().is_empty();
+    let mut leaving = BTreeSet::new();
     let (definition, mut unable) = (&submission.definition, Vec::new());
     untried.retain(|member| !member.gone && blocklist.against(&member.name) < FAILURES_TO_BLOCK);
     untried.retain(|member| !blocklist.other_plans.include(member));
@@ -271,15 +333,15 @@ async fn ask_in_turn(
         // If the next are as slow, the fault may well be this worker's.
         time_limit = Duration::MAX;
         for (member, answer) in asked.into_iter().zip(answers) {
-            let Ok(Some((partial_partitions, outages))) = answer else {
+            let Ok(Some((is_leaving, (partial_partitions, outages)))) = answer else {
                 absent.push(member.clone());
                 continue;
             };
+            leaving.extend(is_leaving.then_some(&member.name));
             reports.insert(member.name.clone(), partial_partitions);
             if definition.is_among(&outages) { &mut unable } else { &mut worker_group }.push(member.clone());
         }
         let excluded = workers_to_exclude(&reports);
-        has_partial_partition |= !excluded.is_empty();
         reports.retain(|name, _| !excluded.contains(name));
         worker_group.retain(|member| !excluded.contains(&member.name));
         unable.retain(|member| !excluded.contains(&member.name));
@@ -331,9 +393,10 @@ async fn ask_in_turn(
     let left_out = backed_off.reason(&Vec::from_iter(labels(failing))).map(|it| Reason::new(Code::MachineLeftOut, it));
     let left_out = left_out.or_else(|| stalled_reason(&stalled));
     let left_out = left_out.filter(|_| worker_group.len() < wanted);
-    let is_stopping = |member: &Member| member.name == fleet.me.name && !fleet.takes_work() && !fleet.is_draining();
+    leaving.extend((!fleet.takes_work()).then_some(&fleet.me.name));
+    let is_stopping = |member: &Member| leaving.contains(&member.name);
     let unfitness = |member: &Member| (is_stopping(member), fleet.has_stalled_disk(member), failures(member));
-    let steadiest = worker_group.iter().min_by_key(|member| unfitness(member));
+    let steadiest = worker_group.iter().min_by_key(|member| (unfitness(member), lot(fleet, member)));
     let mut successor = steadiest.filter(|member| unfitness(member) < unfitness(&fleet.me)).cloned();
     if successor.is_none() && (worker_group.len() < wanted || machines(&worker_group) < DURABLE_COPIES) {
         successor = first_available(fleet, blocklist.other_plans.outnumbering(members, &worker_group)).await;
@@ -342,16 +405,19 @@ async fn ask_in_turn(
     // yet.
     worker_group.iter_mut().for_each(|member| member.failures = fleet.failures_of(&member.machine));
     worker_group.sort_by(|a, b| a.name.cmp(&b.name));
-    // Word of a partial partition outlasts it by a second or so, and that must not cost a run a worker for good.
-    let least_gain = if has_partial_partition || !unable.is_empty() { 1 } else { worker_group.len().div_ceil(4) };
     Ok(Gathered {
-        worth_growing_to: worker_group.len() + least_gain,
+        leavers: (0..worker_group.len()).filter(|&rank| is_stopping(&worker_group[rank])).collect(),
         needs_another_coordinator,
         absent,
         left_out,
         successor,
         worker_group,
     })
+}
+
+/// Decides among equally fit successors of this worker. By name it would often be the one that an upgrade stops next.
+pub(crate) fn lot(fleet: &Fleet, successor: &Member) -> Digest {
+    Digest::of_parts([&fleet.me.name, &successor.name])
 }
 
 fn stalled_reason(stalled: &[Member]) -> Option<Reason> {
@@ -382,4 +448,14 @@ pub(crate) async fn first_available(fleet: &Fleet, members: Vec<&Member>) -> Opt
         }
     }
     last_resort
+}
+
+#[test]
+fn a_wide_run_keeps_its_layout_and_does_without_a_few_workers() {
+    let width =
+        |asks, homes, listed| Some(Width::new(asks, (homes, 0), listed)).map(|it| (it.enough, it.wanted)).unwrap();
+    assert_eq!([width(2048, 0, 400), width(2048, 400, 400)], [(2048, 2048), (375, 2048)]);
+    assert_eq!([width(2048, 384, 400), width(2048, 200, 400)], [(360, 384), (2048, 2048)]);
+    assert_eq!([width(14, 14, 400), width(4, 3, 4)], [(14, 14), (4, 4)]);
+    assert_eq!(Width::new(8, (8, 3), 8), Width { enough: 5, wanted: 8 });
 }

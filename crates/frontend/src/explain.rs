@@ -38,8 +38,8 @@ impl Worker {
 async fn plan_of(worker: &Worker, record: &RunRecord, reading: &Reading) -> Result<Arc<Plan>, Refusal> {
     let parts = &worker.parts;
     let executors = parts.executors.all();
-    let executor =
-        executors.iter().find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
+    let mut epochs = executors.iter().filter(|executor| !executor.start.is_standby);
+    let executor = epochs.find(|executor| executor.start.run == record.run && executor.start.epoch == reading.epoch);
     let plan = match executor {
         Some(executor) => Some(executor.plan.clone()),
         None => {

@@ -20,6 +20,8 @@ pub struct WorkerMetrics {
     pub is_draining: bool,
     /// The runs that it works on.
     pub executors: usize,
+    /// Those for which it prepares rows, beside their present epochs.
+    pub standbys: usize,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// The part of that which is for rows at rest.
@@ -44,12 +46,15 @@ impl Worker {
     /// See [`WorkerMetrics`].
     pub fn metrics(&self) -> WorkerMetrics {
         let (parts, event_log) = (&self.parts, &self.parts.registry.event_log);
+        let executors = parts.executors.all();
+        let standbys = executors.iter().filter(|executor| executor.start.is_standby).count();
         WorkerMetrics {
             name: parts.fleet.me.name.clone(),
             machine: parts.fleet.me.machine.clone(),
             has_joined: parts.fleet.is_listed(),
             is_draining: parts.fleet.is_draining(),
-            executors: parts.executors.count(),
+            executors: executors.len() - standbys,
+            standbys,
             memory_bytes: parts.executors.memory.budget_bytes,
             table_bytes: parts.executors.memory.table_bytes(),
             held_bytes: parts.executors.memory.held_bytes(),

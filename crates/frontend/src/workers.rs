@@ -7,37 +7,40 @@ use baton_protocol::{
     copies::Member,
     view::{Refusal, WorkerAddress, WorkerStatus},
 };
-use futures::future::{join, join_all};
-use tokio::time::{Instant, sleep, timeout};
+use baton_runtime::{Executor, USUAL_STAY};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::{Worker, unavailable};
 
 const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the runs that the catalog has lost. Start those that \
                              are down, or give this one an empty --dir";
 
-/// A worker that is told to stop gives its epochs this long, and a wide one that is young some more.
-const STOP_GRACE: Duration = Duration::from_secs(8);
-/// Kubernetes waits for 30 seconds.
-const MOST_STOP_GRACE: Duration = Duration::from_secs(25);
-/// Also the time for an epoch to arrive that has just chosen this worker.
-const STOP_LOOK_GAP: Duration = Duration::from_millis(100);
+/// The time for an epoch to arrive that has just chosen this worker.
+const ARRIVAL_TIME: Duration = Duration::from_millis(100);
+/// The same for one that follows an epoch of this worker, and wants its rows.
+const SUCCESSION_TIME: Duration = Duration::from_millis(500);
 
 impl Worker {
-    /// Takes no new work, and returns when this worker is in no epoch, or has waited long enough. So in a rolling restart
-    /// short runs end undisturbed, and long ones have time to advance between two losses.
+    /// Takes no new work, and returns when its runs have ended or moved on, or it has waited long enough.
     pub async fn prepare_to_stop(&self) {
         self.parts.fleet.begin_to_stop();
-        tracing::info!("worker stops, once its runs have had a few seconds to end");
+        tracing::info!("worker stops, once its runs have ended or moved on");
         let (executors, began) = (&self.parts.executors, Instant::now());
-        sleep(STOP_LOOK_GAP).await;
-        let epochs = executors.all();
-        let until_saved = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay_for_a_version())));
-        let until_idle = async {
-            while executors.count() > 0 && (began.elapsed() < STOP_GRACE || !executors.have_had_their_grace()) {
-                sleep(STOP_LOOK_GAP).await;
+        executors.all().iter().for_each(Executor::give_notice);
+        // Its return will count as a failure, and rolling restarts would soon leave every machine out.
+        let fleet = self.parts.fleet.clone();
+        fleet.forgive_own_failure();
+        self.parts.fleet.host.spawn(async move { _ = fleet.stay_registered().await });
+        sleep(if executors.count() > 0 { SUCCESSION_TIME } else { ARRIVAL_TIME }).await;
+        loop {
+            let epochs = executors.all();
+            let are_over = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay(began)))).await;
+            if epochs.is_empty() || are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
+                return;
             }
-        };
-        let _ = join(timeout(MOST_STOP_GRACE, until_idle), until_saved).await;
+            sleep(SUCCESSION_TIME).await;
+        }
     }
 
     /// Its name in the cluster.

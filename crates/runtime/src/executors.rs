@@ -114,14 +114,6 @@ impl Executors {
         self.running.lock().len()
     }
 
-    /// Whether each is as old as a drain would let it become.
-    pub fn have_had_their_grace(&self) -> bool {
-        self.running
-            .lock()
-            .values()
-            .all(|it| it.joined_at.elapsed() >= crate::fan_out::grace(it.start.worker_group.len()))
-    }
-
     /// Waits until an executor has lost its coordinator and it is this worker's turn to take over. Gives the run's id.
     pub async fn next_orphan(&self) -> String {
         self.orphans.wait(BTreeSet::pop_first).await
@@ -180,6 +172,7 @@ impl Executors {
                 let executor = self.get(fence)?;
                 executor.set_backlog(backlog);
                 executor.hear_coordinator();
+                executor.give_notice();
                 Reply::Alive { draining: executor.must_leave() }
             }
             Request::IsRunning { fence } if self.planning.lock().contains(&fence) => Reply::Yes,
@@ -189,15 +182,14 @@ impl Executors {
             Request::NextSplit { fence, stage, wave, rank } => {
                 Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage, wave, rank))
             }
-            Request::Adopt { fence, owner, part } => {
+            Request::Adopt { fence, part, donor } => {
                 let executor = self.get(fence)?;
-                let adopting = executor.account.payer().charge_future(executor.clone().adopt(owner, part));
+                let adopting = executor.account.payer().charge_future(executor.clone().adopt(part, *donor));
                 attribute_future(executor.start.crash_scope.tag, adopting).await?;
                 Reply::Yes
             }
-            Request::Rows { fence, table, part, from_batch } => {
-                Reply::Rows(self.get(fence)?.rows_of(table, part, from_batch).await?)
-            }
+            Request::Rows { fence, part, from_batch } => Reply::Rows(self.get(fence)?.rows_of(part, from_batch).await?),
+            Request::Prepared { fence } => self.get(fence)?.until_row_is_prepared().await.map(|()| Reply::Yes)?,
             Request::File { fence, name: file } => {
                 Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok())
             }

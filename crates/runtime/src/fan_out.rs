@@ -5,30 +5,11 @@ use std::time::Duration;
 
 use baton_cluster::Fleet;
 use baton_plan::Count;
-use baton_protocol::{Fence, Rank, admission::Demand, copies::Member};
+use baton_protocol::{Fence, Rank, copies::Member};
 use baton_submission::Tuning;
 use futures::future::join_all;
-use tokio::time::Instant;
 
 use crate::message::{Effort, Joined, Reply, Request, RetryableFailure, Start};
-
-/// A worker that drains stays in an epoch until that is so old. Most runs have ended by then, and a long one loses the
-/// machines of a rolling upgrade several at a time.
-const DRAIN_GRACE: Duration = Duration::from_secs(4);
-/// A wider run takes longer, and has more to prepare again.
-const DRAIN_GRACE_PER_WORKER: Duration = Duration::from_millis(200);
-const MOST_DRAIN_GRACE: Duration = Duration::from_secs(25);
-
-/// Whether this worker drains, and an epoch that it joined then is old enough to leave. A brief run is given all the time that any
-/// is: if it is late, the fleet is busy, and a new epoch would only add to that.
-pub fn is_past_grace(fleet: &Fleet, demand: &Demand, workers: usize, joined_at: Instant) -> bool {
-    fleet.is_draining() && joined_at.elapsed() >= if demand.is_brief() { MOST_DRAIN_GRACE } else { grace(workers) }
-}
-
-/// How old an epoch of so many workers may become before one of them leaves it on purpose.
-pub(crate) fn grace(workers: usize) -> Duration {
-    MOST_DRAIN_GRACE.min(DRAIN_GRACE + DRAIN_GRACE_PER_WORKER * workers as u32)
-}
 
 /// Those whom the coordinator calls itself.
 pub fn called_by_coordinator(tuning: &Tuning, workers: usize, coordinator: Rank) -> Vec<Rank> {
@@ -57,6 +38,13 @@ pub async fn efforts(fleet: &Fleet, start: &Start, ranks: Vec<Rank>) -> Option<V
         };
     let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
     Some(rows?.concat())
+}
+
+/// Returns once these workers and their rows have done the work before the loop. Gives whether all have answered.
+pub async fn until_prepared(fleet: &Fleet, start: &Start, ranks: Vec<Rank>) -> bool {
+    let request = Request::Prepared { fence: start.fence };
+    let asked: Vec<_> = ranks.into_iter().map(|rank| fleet.call(&start.worker_group[rank], &request)).collect();
+    join_all(asked).await.iter().all(|reply| matches!(reply, Ok(Reply::Yes)))
 }
 
 /// `sums`, with the counts of these workers and their rows of the grid added, if all answer.

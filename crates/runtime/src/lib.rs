@@ -18,7 +18,7 @@
 /// Emits an event of the trace, if the executor's worker keeps one.
 macro_rules! trace {
     ($executor:expr, $($fields:tt)*) => {
-        if $executor.executors.traces {
+        if $executor.executors.traces && !$executor.start.is_standby {
             tracing::info!(target: "baton::trace", $($fields)*);
         }
     };
@@ -34,13 +34,13 @@ mod meter;
 mod neighbours;
 
 pub use crate::{
-    executor::{Executor, Feedback, LoopLedger, evaluate_until},
+    executor::{Executor, Feedback, LoopLedger, USUAL_STAY, evaluate_until},
     executors::Executors,
     isolation::{CrashScope, Permit},
-    memory::{CacheBudgets, CacheMetrics, Memory, SplitKey, is_resumable, is_split_wise},
+    memory::{CacheBudgets, CacheMetrics, Extent, Key, Memory, SplitKey, is_resumable, is_split_wise},
     message::{
-        Body, Effort, Fault, Forecast, Held, Hindrance, Holding, Holdings, Message, Movable, Open, Piece, Reply,
-        Request, RetryableFailure, Start, Supply, Waves, Work,
+        Body, Donor, Effort, Fault, Forecast, Held, Hindrance, Holding, Holdings, Message, Open, Piece, Reply, Request,
+        RetryableFailure, Start, Supply, Waves, Work,
     },
     meter::{Reading, Survey, explain},
 };

@@ -555,3 +555,19 @@ fn a_drain_counts_on_a_machine_that_has_just_woken() {
 fn a_drain_counts_on_a_disk_that_is_only_slow() {
     check("slow_stayer", 200, ("drains that waited for a slow disk", 5));
 }
+
+#[test]
+fn a_rolling_restart_hands_rows_over_and_loses_no_epoch() {
+    check("rolling_restart", 12, ("stops after which nothing was read again", 12));
+}
+
+#[test]
+fn a_standby_that_fails_or_whose_coordinator_is_deposed_harms_no_run() {
+    let first = first_seed_of("stricken_standby");
+    let summary = sweep(first..first + 40, None);
+    assert!(summary.failures.is_empty(), "{summary}");
+    let moments = ["faults during a standby", "faults at a switch", "faults after a switch"];
+    for what in moments.into_iter().chain(["coordinators that woke deposed amid a standby"]) {
+        assert!(summary.counts.contains_key(what), "no {what}:\n{summary}");
+    }
+}

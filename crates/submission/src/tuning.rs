@@ -38,7 +38,7 @@ pub struct Tuning {
     pub rows_per_spreading_shard: u64,
     /// The loop takes several shards in one lane, if an exchange would otherwise have a piece for fewer rows than this.
     pub rows_per_piece: u64,
-    /// The workers' pace is measured over no less time, and shards move only to gain more.
+    /// The workers' pace is measured over no less time.
     pub pace_time: Duration,
     /// A worker is given this many hundredths of the splits that it must read from the source, and asks for more as it goes.
     pub given_percent: usize,
@@ -78,7 +78,7 @@ impl Default for Tuning {
             rows_per_shard: 50_000,
             rows_per_spreading_shard: 800_000,
             rows_per_piece: 50_000,
-            pace_time: Duration::from_secs(1),
+            pace_time: Duration::from_millis(250),
             given_percent: 25,
             wave_bytes: None,
             min_split_bytes: 6 << 20,

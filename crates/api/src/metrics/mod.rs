@@ -57,6 +57,7 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     page.gauge("baton_worker_joined", "Whether the catalog has listed this worker.", it.has_joined.into());
     page.gauge("baton_worker_draining", "Whether this worker is being drained.", it.is_draining.into());
     page.gauge("baton_worker_runs", "The runs that this worker is executing.", it.executors as u64);
+    page.gauge("baton_worker_standbys", "The runs that it prepares rows for, ahead of a switch.", it.standbys as u64);
     page.gauge("baton_memory_budget_bytes", "This worker's --memory.", it.memory_bytes);
     page.gauge("baton_table_budget_bytes", "The part of the memory budget that is for tables.", it.table_bytes);
     page.gauge("baton_table_held_bytes", "The memory that tables take.", it.held_bytes);

@@ -24,7 +24,8 @@ const RESTORE_DIVISOR: usize = 4;
 
 /// Sets the carried tables of the next version.
 pub(super) async fn run(opened: &Opened) -> Result<Unsaved, Fault> {
-    let tables = if opened.last { 0 } else { opened.executor.plan.graph.carried.len() };
+    let tables =
+        if opened.last || opened.executor.start.is_standby { 0 } else { opened.executor.plan.graph.carried.len() };
     let handed_on = try_join_all((0..tables).map(|table| hand_on(opened, table))).await?;
     let (whole, changes, deleted): (Vec<_>, Vec<_>, Vec<_>) = handed_on.into_iter().collect();
     Ok(carried_files::choose(opened, whole, changes, deleted).await)

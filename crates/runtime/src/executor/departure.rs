@@ -1,5 +1,5 @@
-//! A worker that stops or drains first lets its epochs save a version. In a rolling restart a wide run would otherwise
-//! begin the same iteration again for each machine.
+//! A worker that stops or drains gives notice, and stays until its epochs have been replaced by others without it. This
+//! says how long it waits for that.
 
 use std::{
     sync::{
@@ -10,13 +10,15 @@ use std::{
 };
 
 use baton_protocol::record::RunRecord;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Executor;
-use crate::fan_out;
+use crate::message::Body;
 
-/// Kubernetes waits for 30 seconds.
-const USUAL_STAY: Duration = Duration::from_secs(25);
+/// For an epoch that is not working towards a version.
+const LEAST_STAY: Duration = Duration::from_secs(8);
+/// How long a worker that stops or drains stays in an epoch. Kubernetes waits for 30 seconds.
+pub const USUAL_STAY: Duration = Duration::from_secs(25);
 /// For a run whose iteration needs more. It may need any time, so only its 2nd, 4th, 8th... epoch in vain gets this.
 const LONG_STAY: Duration = Duration::from_secs(300);
 const LOOK_GAP: Duration = Duration::from_millis(500);
@@ -30,40 +32,46 @@ pub(super) struct Departure {
 }
 
 impl Executor {
+    /// Tells the coordinator if this worker stops or drains.
+    pub fn give_notice(self: &Arc<Self>) {
+        if !self.fleet.takes_work() {
+            self.send(self.start.coordinator, Body::Notice);
+        }
+    }
+
     /// Whether this worker's drain ends the epoch.
     pub fn must_leave(self: &Arc<Self>) -> bool {
         if self.fleet.is_draining() && !self.departure.has_begun.swap(true, Relaxed) {
             let this = self.clone();
             self.spawn(async move {
-                this.stay_for_a_version().await;
+                this.stay(Instant::now()).await;
                 this.departure.has_stayed.store(true, Relaxed);
             });
         }
         self.departure.has_stayed.load(Relaxed)
-            && fan_out::is_past_grace(&self.fleet, &self.start.demand, self.start.worker_group.len(), self.joined_at)
     }
 
-    /// Returns once the epoch has saved a version, or is not working towards one, or has been given enough time.
-    pub async fn stay_for_a_version(&self) {
-        let (began, run) = (Instant::now(), &self.start.run.id);
-        while !self.over.is_cancelled()
-            && let Ok(Ok(entry)) = timeout(CATALOG_TIMEOUT, self.executors.registry.get(run)).await
-            && let Some(stay) = entry.record.and_then(|record| self.stay_for(&record))
-            && began.elapsed() < stay
-        {
-            sleep_until((Instant::now() + LOOK_GAP).min(began + stay)).await;
-        }
+    /// Returns once the epoch is over, or has been given enough time since the worker `began` to leave. Gives whether it is over.
+    pub async fn stay(&self, began: Instant) -> bool {
+        let stay = async {
+            sleep_until(began + LEAST_STAY).await;
+            while let Ok(Ok(entry)) = timeout(CATALOG_TIMEOUT, self.executors.registry.get(&self.start.run.id)).await
+                && entry.record.is_some_and(|record| began.elapsed() < self.stay_for(&record))
+            {
+                sleep(LOOK_GAP).await;
+            }
+        };
+        self.over.run_until_cancelled(stay).await.is_none()
     }
 
-    fn stay_for(&self, record: &RunRecord) -> Option<Duration> {
+    fn stay_for(&self, record: &RunRecord) -> Duration {
         let has_batches = self.plan.graph.inputs.iter().any(|input| input.is_stream_of_files());
         if !record.is_coordinated_under(self.start.fence) || !record.is_iterating(has_batches, self.host.now_ms()) {
-            return None;
+            return LEAST_STAY;
         }
         match record.fruitless_epochs() {
-            0 => None,
-            epochs @ 2.. if epochs.is_power_of_two() => Some(LONG_STAY),
-            _ => Some(USUAL_STAY),
+            epochs @ 2.. if epochs.is_power_of_two() => LONG_STAY,
+            _ => USUAL_STAY,
         }
     }
 }

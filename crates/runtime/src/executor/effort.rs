@@ -9,10 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::Executor;
-use crate::{
-    memory::{Extent, Key},
-    message::Effort,
-};
+use crate::message::Effort;
 
 /// What a job is for.
 #[derive(Clone, Copy)]
@@ -55,12 +52,7 @@ impl BusyTime {
 
     pub fn end_version(&self) {
         let state = &mut *self.state.lock();
-        state.effort = Effort {
-            versions: state.effort.versions + 1,
-            busy: state.busy,
-            settling: state.settling,
-            movable_bytes: 0,
-        };
+        state.effort = Effort { versions: state.effort.versions + 1, busy: state.busy, settling: state.settling };
     }
 }
 
@@ -81,10 +73,6 @@ impl Executor {
     }
 
     pub(super) fn effort(&self) -> Effort {
-        let is_movable = |key: &Key| matches!(key.extent, Extent::Shard(..) | Extent::Split(_));
-        let movable = self.movable.lock();
-        let movable_bytes =
-            movable.iter().filter(|(key, _)| is_movable(key)).map(|(_, part)| part.bytes() as u64).sum();
-        Effort { movable_bytes, ..self.busy_time.state.lock().effort }
+        self.busy_time.state.lock().effort
     }
 }

@@ -48,6 +48,8 @@ pub trait Feedback: Send + Sync {
     fn obstacle(&self, reporter: Rank, obstacle: Option<Reason>);
     /// A worker has long been waiting for this; or it no longer is.
     fn hindrance(&self, reporter: Rank, hindrance: Option<Hindrance>);
+    /// A worker stops or drains. It says so again and again.
+    fn notice(&self, leaver: Rank);
     /// A worker cannot finish a version.
     fn fault(&self, reporter: Rank, version: Version, fault: Fault);
 }
@@ -55,6 +57,7 @@ pub trait Feedback: Send + Sync {
 pub(super) async fn run(opened: &Arc<Opened>) -> Result<(), Fault> {
     let executor = &opened.executor;
     match (&executor.loop_end, opened.version) {
+        _ if executor.start.is_standby => Ok(()),
         (Some(loop_end), BEFORE_LOOP) if executor.start.first == 1 || !executor.start.new_tables.state.is_empty() => {
             loop_end.set_start_state(collect_state(opened, Role::StartState).await?);
             Ok(())

@@ -81,7 +81,13 @@ impl Executor {
         Some(efforts)
     }
 
-    /// Likewise their rows, added up.
+    /// Gives nothing if the epoch ends first.
+    pub(crate) async fn until_row_is_prepared(&self) -> Option<()> {
+        self.until_prepared().await?;
+        fan_out::until_prepared(&self.fleet, &self.start, self.called()).await.then_some(())
+    }
+
+    /// The rows that this worker and its row have counted, added up.
     pub(crate) async fn statistics_of_row(&self, stretch: u32) -> Option<Vec<Count>> {
         fan_out::statistics(&self.fleet, &self.start, self.called(), stretch, self.statistics(stretch)).await
     }

@@ -15,8 +15,8 @@
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
 //! - To other workers: `links`; and in a grid, `relay`, `bundles`, `condense` and `hub`.
-//! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` and
-//!   `handover` let shards and splits leave a slow worker, and `statistics` counts rows for a better plan.
+//! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
+//!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
 //!   `departure` says when a worker that stops or drains may leave.
 
@@ -98,10 +98,11 @@ use crate::{
     Executors,
     memory::{Key, Memory, Pinned, Stored},
     message::{Body, Fault, Holdings, RetryableFailure, Start},
-    meter::Meter,
+    meter::{Meter, Meters},
 };
 
 pub use self::{
+    departure::USUAL_STAY,
     feedback::{Feedback, LoopLedger},
     until::evaluate_until,
 };
@@ -163,7 +164,6 @@ pub struct Executor {
     waiting_jobs: urgency::WaitingJobs,
     statistics: Statistics,
     silent_checks: Mutex<u32>,
-    pub(crate) joined_at: tokio::time::Instant,
     departure: departure::Departure,
     read_retries: Arc<baton_connectors::ReadRetries>,
     allowance: Allowance,
@@ -211,7 +211,7 @@ impl Executor {
         let rank = start.worker_group.iter().position(|member| member.name == fleet.me.name);
         let rank = rank.ok_or_else(|| NotJoined::Outside(fleet.me.name.clone()))?;
         fleet.learn(&start.worker_group);
-        let earlier = |executor: &&Arc<Executor>| executor.start.run == start.run && executor.start.epoch < start.epoch;
+        let earlier = |executor: &&Arc<Executor>| start.supersedes(&executor.start);
         let earlier: Vec<_> = executors.running.lock().values().filter(earlier).cloned().collect();
         earlier.iter().for_each(|executor| executor.leave());
 
@@ -224,6 +224,7 @@ impl Executor {
         let topology = Topology::new(plan.clone(), rank, &start);
         let may_use_cache = baton_connectors::is_allowed(&start.definition.data);
         let saved_copy = |name| SavedCopy::new(host.clone(), executors.store.clone(), start.copies_of.clone(), name);
+        let unread = Meters::default();
         let executor = Arc::new(Self {
             outlets: (0..plan.edges.len()).map(|edge| Outlet::new(&topology, edge, start.first)).collect(),
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
@@ -233,7 +234,7 @@ impl Executor {
             inlets: Inlets::new(&topology, memory.clone(), start.first),
             keys: memory.key_cache(),
             sent_columns: SentColumns::new(&topology, start.worker_group.len()),
-            meter: executors.meters.start(&start, rank, &plan),
+            meter: if start.is_standby { &unread } else { &executors.meters }.start(&start, rank, &plan),
             tables: Tables::new(&topology),
             sinks: Sinks::new(&topology, &start, host.runtime.threads()),
             skippers: skipping::Skippers::new(&plan, memory),
@@ -250,7 +251,6 @@ impl Executor {
             statistics: Statistics::default(),
             backlog: Arc::new(Mutex::new(start.backlog)),
             silent_checks: Mutex::new(0),
-            joined_at: tokio::time::Instant::now(),
             departure: departure::Departure::default(),
             read_retries: baton_connectors::ReadRetries::begin(start.crash_scope.tag),
             allowance: Allowance::default(),
@@ -293,6 +293,11 @@ impl Executor {
         self.is_prepared.peek(|is_prepared| *is_prepared)
     }
 
+    /// Waits until it has. Gives nothing if the epoch ends first.
+    pub async fn until_prepared(&self) -> Option<()> {
+        self.over.run_until_cancelled(self.is_prepared.until(|is_prepared| *is_prepared)).await
+    }
+
     /// By this, workers check that they have all made the same plan, and mean the same by it.
     pub fn plan_digest(&self) -> Digest {
         let pose = if Pose::current() == Pose::OtherPlans { ", posing" } else { "" };
@@ -320,6 +325,9 @@ impl Executor {
         self.sandboxes.cancel();
         self.read_retries.end();
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
+        if self.start.is_standby {
+            return;
+        }
         self.memory.cache.end_epoch(&self.start.run);
         // Work that was stopped for lack of memory may have left the rules half changed.
         if was_in && self.account.shortage().is_none() {
@@ -360,9 +368,13 @@ impl Executor {
                 loop_end.fault(from, version, fault);
                 Ok(())
             }
+            (Body::Notice, Some(loop_end)) => {
+                loop_end.notice(from);
+                Ok(())
+            }
             (Body::Forward(forward), _) => self.forward(from, forward),
             (Body::Stop, _) => return self.stop_row(),
-            (Body::Fault { .. } | Body::Obstacle(_) | Body::Hindrance(_), None) => {
+            (Body::Fault { .. } | Body::Obstacle(_) | Body::Hindrance(_) | Body::Notice, None) => {
                 Err(Fault::garbled("a message for the coordinator went astray"))
             }
         };

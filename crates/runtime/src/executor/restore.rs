@@ -30,7 +30,9 @@ impl Opened {
         if self.version == BEFORE_LOOP {
             let Executor { memory, plan, start, pinned, .. } = &*self.executor;
             pinned.lock().files.clear();
-            memory.cache.drop_superseded(plan, &start.run, &pinned.lock().wanted);
+            if !start.is_standby {
+                memory.cache.drop_superseded(plan, &start.run, &pinned.lock().wanted);
+            }
         }
         Ok(())
     }

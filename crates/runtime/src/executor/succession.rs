@@ -65,11 +65,13 @@ pub(super) async fn while_epoch_lasts<T>(
 }
 
 /// The coordinator's successors, from the machine of each worker. Those of a machine tend to die together, so machines
-/// take turns, and the coordinator's own comes last.
+/// take turns, and the coordinator's own comes last. The line begins across the ring, as an upgrade goes by name.
 fn line(machines: &[&str], coordinator: Rank) -> impl Iterator<Item = Rank> + use<> {
     let mut turns = BTreeMap::from([(machines[coordinator], machines.len())]);
     let turn = |rank: Rank| (*turns.entry(machines[rank]).and_modify(|turn| *turn += 1).or_default(), rank);
-    let mut line = Vec::from_iter((coordinator + 1..machines.len()).chain(0..coordinator).map(turn));
+    let mut others = Vec::from_iter((coordinator + 1..machines.len()).chain(0..coordinator));
+    others.rotate_left(machines.len().saturating_sub(2) / 2);
+    let mut line = Vec::from_iter(others.into_iter().map(turn));
     line.sort_by_key(|&(turn, _)| turn);
     line.into_iter().map(|(_, rank)| rank)
 }
@@ -130,6 +132,9 @@ impl Executor {
 
     /// Does nothing if a heartbeat comes before it is this worker's turn.
     pub(super) fn seek_new_coordinator(&self) {
+        if self.start.is_standby {
+            return;
+        }
         let ahead = self.ahead_in_line();
         let (executors, id, fence) = (self.executors.clone(), self.start.run.id.clone(), self.start.fence);
         self.host.spawn(async move {
@@ -143,6 +148,6 @@ impl Executor {
 
 #[test]
 fn no_machine_has_the_head_of_the_line_to_itself() {
-    assert_eq!(Vec::from_iter(line(&["a", "a", "b", "b", "c", "c"], 2)), [4, 0, 5, 1, 3]);
-    assert_eq!(Vec::from_iter(line(&["a", "b", "c", "d"], 2)), [3, 0, 1]);
+    assert_eq!(Vec::from_iter(line(&["a", "a", "b", "b", "c", "c"], 2)), [5, 0, 1, 4, 3]);
+    assert_eq!(Vec::from_iter(line(&["a", "b", "c", "d"], 2)), [0, 1, 3]);
 }

@@ -24,12 +24,10 @@ use baton_plan::{Placement, Plan, Role, Scope, TableId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub use self::cache::{CacheBudgets, CacheMetrics, SplitKey, is_resumable, is_split_wise};
+pub use self::cache::{CacheBudgets, CacheMetrics, Extent, Key, SplitKey, is_resumable, is_split_wise};
 use self::{cache::Cache, pressure::Pressure};
 pub(crate) use self::{
-    cache::{
-        Extent, FetchedMatches, Key, Pinned, SkipperLoan, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle,
-    },
+    cache::{FetchedMatches, Pinned, SkipperLoan, is_kept, is_lane_wise, shuffle_fingerprint, write_when_idle},
     guard::guard,
     rest::rest_when_idle,
     spill_buffer::{Counted, Parts, SpillBuffer, Stored},

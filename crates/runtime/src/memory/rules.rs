@@ -28,7 +28,7 @@ impl Owner {
 impl Memory {
     /// For an epoch that the worker joins.
     pub(crate) fn rules_for(&self, start: &Start, graph: &Graph) -> Arc<RuleCache> {
-        let left = self.left_rules.lock().take_if(|(owner, _)| *owner == Owner::of(start));
+        let left = self.left_rules.lock().take_if(|(owner, _)| !start.is_standby && *owner == Owner::of(start));
         match left {
             Some((_, rules)) if !start.is_tight => rules,
             _ => {

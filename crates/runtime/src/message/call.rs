@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Piece, RetryableFailure};
 use crate::{
-    SplitKey,
+    Key, SplitKey,
     isolation::CrashScope,
     meter::{Reading, Survey},
 };
@@ -53,19 +53,12 @@ pub enum Request {
         /// The caller.
         rank: Rank,
     },
-    /// Copy these rows from their owner, and keep them. Gets [`Reply::Yes`] once that is done.
-    Adopt { fence: Fence, owner: Rank, part: Movable },
-    /// Gets [`Reply::Rows`]: the next batches of one part of a prepared table.
-    Rows {
-        /// The epoch's.
-        fence: Fence,
-        /// In the epoch's plan.
-        table: TableId,
-        /// One that the worker owns.
-        part: Movable,
-        /// How many batches the caller has already.
-        from_batch: usize,
-    },
+    /// Copy this part of a prepared table, and keep it for the epoch. Gets [`Reply::Yes`] once that is done.
+    Adopt { fence: Fence, part: Key, donor: Box<Donor> },
+    /// Gets [`Reply::Rows`]: the batches of such a part, after those that the caller has already.
+    Rows { fence: Fence, part: Key, from_batch: usize },
+    /// Gets [`Reply::Yes`] once the worker has done the work before the loop, and if it is a hub, each of its row has.
+    Prepared { fence: Fence },
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
@@ -82,15 +75,13 @@ pub enum Request {
     Answer { fence: Fence, piece: usize },
 }
 
-/// Prepared rows that one worker can copy from another.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Movable {
-    /// This shard of every table.
-    Shard(usize),
-    /// This split of one.
-    Split(TableId, SplitKey),
-    /// Before the work before the loop: all of the table with this fingerprint, of which every worker needs a copy.
-    Whole(u128),
+/// A worker that prepared rows are copied from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Donor {
+    /// Who it is.
+    pub member: Member,
+    /// The epoch in which it has them.
+    pub fence: Fence,
 }
 
 /// The answer to a [`Request`].
@@ -102,7 +93,7 @@ pub enum Reply {
     No,
     /// The worker is still in the epoch.
     Alive {
-        /// Whether it has been asked to hand over its work.
+        /// Whether it drains, and can stay no longer.
         draining: bool,
     },
     /// The worker has joined the epoch.
@@ -166,8 +157,6 @@ pub struct Effort {
     pub busy: Duration,
     /// The same for those passes, each of which serves many versions.
     pub settling: Duration,
-    /// The size of its shards and splits of the prepared tables that the loop reads.
-    pub movable_bytes: u64,
 }
 
 impl Effort {
@@ -194,6 +183,9 @@ pub struct Start {
     pub epoch: Epoch,
     /// The random number that all the epoch's messages carry.
     pub fence: Fence,
+    /// Whether it only prepares tables, beside that epoch of the run. No record has its fence, so it can save nothing.
+    #[serde(default)]
+    pub is_standby: bool,
     /// By rank.
     pub worker_group: Vec<Member>,
     /// Which of them is the coordinator.
@@ -243,11 +235,18 @@ impl Start {
     pub fn begins_with(&self, role: baton_plan::Role) -> bool {
         use baton_plan::Role::{SavedCarried, StartCarried, StartState};
         match role {
+            _ if self.is_standby => false,
             StartState(table) => self.first == 1 || self.new_tables.state.contains(&table),
             StartCarried(table) => self.first == 1 || self.new_tables.carried.contains(&table),
             SavedCarried(table) => !self.begins_with(StartCarried(table)),
             _ => false,
         }
+    }
+
+    /// Whether a worker that joins this leaves the `other`. A run has one epoch at a time, and beside it one standby.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        self.run == other.run
+            && (other.epoch < self.epoch || (other.epoch == self.epoch && other.is_standby && self.is_standby))
     }
 
     /// A place in the queue for the compute threads. Of this run's jobs, the one with the least `rank` goes first.

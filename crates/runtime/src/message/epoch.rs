@@ -117,6 +117,8 @@ pub enum Body {
     Hindrance(Option<Hindrance>),
     /// From the coordinator: the epoch is over.
     Stop,
+    /// To Loop End: the sender stops or drains, and would like to leave the epoch.
+    Notice,
 }
 
 impl Body {

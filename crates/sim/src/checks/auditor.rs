@@ -309,7 +309,7 @@ fn note_recovery(world: &World, writer: NodeId, old: &RunRecord, new: &RunRecord
             _ => "epochs: from a checkpoint",
         });
     }
-    if new.epoch == old.epoch && !new.is_deleted() && new.layout.moved != old.layout.moved {
+    if !new.is_deleted() && new.layout.moved.iter().any(|(shard, home)| old.layout.moved.get(shard) != Some(home)) {
         world.count("moves of shards");
     }
     if new.epoch == old.epoch && new.replans.changes().len() > old.replans.changes().len() {

@@ -60,6 +60,7 @@ mod shifting_witnesses;
 mod silent_fleet;
 mod slow_planning;
 mod stalled_disks;
+mod standbys;
 mod stray_record;
 mod twin_drains;
 mod twin_submissions;
@@ -200,6 +201,8 @@ const STORIES: &[(&str, Story)] = &[
     ("woken_stayer", |cluster, seed| doubtful_stayers::just_woken(cluster, seed).boxed()),
     ("slow_stayer", |cluster, seed| doubtful_stayers::with_a_slow_disk(cluster, seed).boxed()),
     ("cancelled_failure", |cluster, seed| cancelled_failure::story(cluster, seed).boxed()),
+    ("rolling_restart", |cluster, seed| standbys::rolling_restart(cluster, seed).boxed()),
+    ("stricken_standby", |cluster, seed| standbys::stricken(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

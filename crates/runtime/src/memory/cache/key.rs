@@ -9,15 +9,17 @@ use crate::message::Start;
 
 /// Names one entry of the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Key {
+pub struct Key {
     /// Of a prepared table, an input's lineage, a fetch or a shuffle.
     pub fingerprint: u128,
+    /// Which part of that it is.
     pub extent: Extent,
 }
 
 /// Which part of that it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Extent {
+#[expect(missing_docs, reason = "a variant's comment says what its fields are")]
+pub enum Extent {
     /// All of a table that is not spread over the workers.
     Whole,
     /// This worker's part of a scattered table, in the worker group with this digest.
@@ -67,6 +69,7 @@ impl Key {
         Self { fingerprint, extent: Extent::Whole }
     }
 
+    /// All that one worker of this group has of a table that is kept in one piece.
     pub fn whole(plan: &Plan, table: TableId, worker_group: &[Member]) -> Self {
         let extent = match plan.tables[table].placement {
             Placement::Scattered => Extent::Share(Digest::of_parts(worker_group.iter().map(|member| &member.name))),
@@ -75,10 +78,12 @@ impl Key {
         Self { fingerprint: plan.tables[table].fingerprint, extent }
     }
 
+    /// One split's rows in a table that is kept split by split.
     pub fn split(plan: &Plan, table: TableId, split: SplitKey) -> Self {
         Self { fingerprint: fingerprint_of_parts(&plan.tables[table]), extent: Extent::Split(split) }
     }
 
+    /// One shard of a sharded table.
     pub fn shard(plan: &Plan, table: TableId, shard: usize) -> Self {
         Self { fingerprint: plan.tables[table].fingerprint, extent: Extent::Shard(plan.sizing.shards, shard) }
     }
@@ -92,7 +97,20 @@ impl Key {
         Self { fingerprint: input.lineage, extent: Extent::Column(key, column, contents) }
     }
 
-    pub fn is_column(&self) -> bool {
+    /// The prepared tables of this plan that it is a part of. The plan need not be the one that it was made for.
+    pub fn tables_in(self, plan: &Plan) -> impl Iterator<Item = TableId> {
+        (0..plan.tables.len()).filter(move |&table| {
+            let has_such_parts = match (self.extent, plan.tables[table].placement) {
+                (Extent::Split(_), _) => is_split_wise(plan, table),
+                (Extent::Shard(of, _), Placement::Sharded) => of == plan.sizing.shards,
+                (Extent::Whole, Placement::Replicated) => true,
+                _ => false,
+            };
+            has_such_parts && is_kept(plan, table) && fingerprint_of_parts(&plan.tables[table]) == self.fingerprint
+        })
+    }
+
+    pub(crate) fn is_column(&self) -> bool {
         matches!(self.extent, Extent::Column(..))
     }
 

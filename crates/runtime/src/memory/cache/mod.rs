@@ -33,10 +33,10 @@ use baton_protocol::checkpoint::RunKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub use self::key::{SplitKey, is_resumable, is_split_wise};
+pub use self::key::{Extent, Key, SplitKey, is_resumable, is_split_wise};
 use self::{columns::Columns, files::Files};
 pub(crate) use self::{
-    key::{Extent, Key, is_kept, is_lane_wise, shuffle_fingerprint},
+    key::{is_kept, is_lane_wise, shuffle_fingerprint},
     matches::FetchedMatches,
     pinned::Pinned,
     skippers::SkipperLoan,

@@ -1,0 +1,285 @@
+//! The loop waits for rows only when they were lost without notice.
+//!
+//! A run has a *target*: the workers that it should have now, without those that stop or drain, and with shares that suit
+//! their speeds. While that is worth going to (`policy`), a `standby` prepares it beside the loop. When that is ready, the
+//! versions under way are saved, and the next epoch finds all its rows in place.
+//!
+//! `pace` times the workers, and `speeds` is what is believed of them. `shares` says who has which rows, `prospect` what a
+//! target would gain and cost, and `shortage` why the run lacks workers.
+
+mod pace;
+mod policy;
+mod prospect;
+mod shares;
+mod shortage;
+mod speeds;
+mod standby;
+
+use std::{sync::Arc, time::Duration};
+
+use baton_protocol::{copies::Member, layout::Layout};
+use baton_runtime::{Executor, RetryableFailure};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::{
+    pace::Pace,
+    policy::{LEAST_RELIEF, Prospect, STANDBY_TIME, Situation, Step},
+    prospect::Candidate,
+    speeds::Speeds,
+};
+use crate::{
+    keepers::Keepers,
+    loop_end::LoopEnd,
+    start::Setting,
+    work_stealing::SplitPool,
+    worker_group::{self, Blocklist, Leavers, Width},
+};
+
+const LOOK_GAP: Duration = Duration::from_millis(100);
+/// How often a run that lacks workers asks who is there. That is one call to each, so a wide one asks less often.
+const ASKING_GAP: Duration = Duration::from_millis(500);
+const ASKING_GAP_PER_WORKER: Duration = Duration::from_millis(10);
+/// Most runs have ended at this age, so no younger epoch minds being on one machine.
+const LEAST_AGE_ALONE: Duration = Duration::from_secs(5);
+const ASKING_GAP_ALONE: Duration = Duration::from_secs(1);
+/// The wait after a standby has failed doubles, at most so many times.
+const MOST_DOUBLINGS: u32 = 7;
+
+/// What a coordinator carries from one epoch of a run to the next.
+#[derive(Default)]
+pub(crate) struct Course(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// Where the next epoch is to be.
+    target: Option<Target>,
+    keepers: Arc<Keepers>,
+    /// Whether the present epoch is a target that no standby has prepared.
+    evens_out: bool,
+    speeds: Speeds,
+    moves_for_speed: u32,
+    /// The longest that the work before the loop has taken. A later epoch may have found all its tables made.
+    preparation: Duration,
+    has_lacked_room: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Target {
+    pub workers: Vec<String>,
+    pub layout: Layout,
+    is_prepared: bool,
+}
+
+impl Course {
+    pub fn target(&self) -> Option<Target> {
+        self.0.lock().target.clone()
+    }
+
+    /// An epoch has been claimed, for the target if there was one.
+    pub fn note_claim(&self) {
+        let known = &mut *self.0.lock();
+        known.evens_out = known.target.take().is_some_and(|target| !target.is_prepared);
+    }
+
+    /// See [`Recovery`](crate::splits::Recovery).
+    pub fn for_recovery(&self) -> (Arc<Keepers>, bool) {
+        let known = self.0.lock();
+        (known.keepers.clone(), known.evens_out)
+    }
+
+    /// An epoch has ended, and another may follow.
+    pub fn note_end(&self, executor: &Executor, split_pool: &SplitPool) {
+        let known = &mut *self.0.lock();
+        if !known.target.as_ref().is_some_and(|target| target.is_prepared) {
+            known.keepers = Arc::new(Keepers::in_epoch(executor, split_pool));
+        }
+    }
+}
+
+/// Takes one epoch to its run's target.
+pub(crate) struct Steering<'a> {
+    pub setting: Setting<'a>,
+    pub executor: &'a Executor,
+    pub loop_end: &'a LoopEnd,
+    pub course: &'a Course,
+    /// How long it took to start the epoch's workers.
+    pub start_time: Duration,
+}
+
+/// The standbys of one epoch that have failed.
+struct Setbacks {
+    count: u32,
+    not_before: Instant,
+    /// The run's, with those who were to blame.
+    blocklist: Blocklist,
+}
+
+impl Steering<'_> {
+    /// Returns when the epoch should end.
+    pub async fn run(self) {
+        let (lease, start, began) = (self.setting.lease, &self.executor.start, Instant::now());
+        let (fleet, workers) = (&lease.service.fleet, start.worker_group.len());
+        let (mut pace, mut watch) = (Pace::default(), shortage::Watch::new(&start.worker_group));
+        let mut setbacks = Setbacks { count: 0, not_before: began, blocklist: self.setting.blocklist.clone() };
+        let (mut prepared_at, mut asked_at, mut uneven_since, mut leavers_seen) = (None, began, None, 0);
+        let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
+        self.assume_speeds();
+        loop {
+            let is_news = async {
+                match prepared_at {
+                    None => _ = self.executor.until_prepared().await,
+                    Some(_) => self.loop_end.leavers.until(|leavers| leavers.len() > leavers_seen).await,
+                }
+            };
+            if timeout(LOOK_GAP, is_news).await.is_ok() && !self.executor.is_prepared() && prepared_at.is_none() {
+                // The executor has left, and the epoch is about to end.
+                sleep(LOOK_GAP).await;
+            }
+            if prepared_at.is_none() && self.executor.is_prepared() {
+                prepared_at = Some(Instant::now());
+                let known = &mut *self.course.0.lock();
+                known.preparation = known.preparation.max(began.elapsed());
+                tracing::debug!(run = start.run.id, epoch = start.epoch, after = ?began.elapsed(), "the loop begins");
+            }
+            let (leavers, record) = (self.loop_end.leavers.peek(Clone::clone), lease.record());
+            let may_measure = leavers.is_empty() && record.layout.is_fine() && !start.is_tight;
+            let has_measured = may_measure && pace.look(&self, began.elapsed()).await;
+
+            let width = Width::exactly(Width::of(fleet, &record, self.setting.submission).wanted);
+            let is_short = workers < width.wanted.min(fleet.known().len()) || self.loop_end.shortage.lock().is_some();
+            let is_due = match watch.is_on_one_machine {
+                true => began.elapsed() >= LEAST_AGE_ALONE && asked_at.elapsed() >= ASKING_GAP_ALONE,
+                false => is_short && asked_at.elapsed() >= ASKING_GAP.max(ASKING_GAP_PER_WORKER * workers as u32),
+            };
+            let must_ask = prepared_at.is_some()
+                && !leavers.is_empty()
+                && (leavers.len() > leavers_seen || asked_at.elapsed() >= ASKING_GAP);
+            let mut available = None;
+            if is_due || must_ask {
+                let (service, submission) = (&lease.service, self.setting.submission);
+                let now =
+                    worker_group::gather(service, &record.workers, width, submission, &setbacks.blocklist, Leavers::Go);
+                let now = now.await;
+                if is_due && watch.note(fleet, self.loop_end, &now, workers < width.wanted).await.is_break() {
+                    return;
+                }
+                (asked_at, leavers_seen) = (Instant::now(), if must_ask { leavers.len() } else { leavers_seen });
+                available = now.ok().map(|now| now.worker_group).filter(|now| must_ask || now.len() > workers);
+            }
+            let available = available.or_else(|| has_measured.then(|| start.worker_group.clone()));
+            // An epoch that computes saved versions again is not interrupted.
+            if record.missing.is_some() || !(must_ask || (available.is_some() && Instant::now() >= setbacks.not_before))
+            {
+                continue;
+            }
+
+            let complete = self.loop_end.ledger.peek(|ledger| ledger.complete_through());
+            let mean = prepared_at.map(|at: Instant| at.elapsed().div_f64((complete + 2 - start.first) as f64));
+            let guess = if complete < start.first { start.demand.work.iteration / threads } else { Duration::ZERO };
+            let iteration = pace.stretch.map(|stretch| stretch.iteration).or(mean.map(|mean| mean.max(guess)));
+            let candidate = available.map(|it| self.candidate(&it, iteration.unwrap_or_default(), pace.stretch));
+            if has_measured {
+                let is_uneven = candidate.as_ref().is_some_and(|it| it.prospect.relief >= LEAST_RELIEF);
+                // It has shown in two stretches by now.
+                let earlier = pace.stretch.and_then(|stretch| Instant::now().checked_sub(2 * stretch.length));
+                uneven_since = uneven_since.or(earlier).filter(|_| is_uneven);
+            }
+            let lasted = uneven_since.map(|since| since.elapsed()).unwrap_or_default();
+            let situation = Situation {
+                workers,
+                age: began.elapsed(),
+                pace: iteration.map(|iteration| (iteration, record.last_version().saturating_sub(complete))),
+                notice: leavers.values().min().map(Instant::elapsed),
+                coordinator_leaves: !fleet.takes_work(),
+                prospect: candidate.as_ref().map(|it| Prospect { lasted, ..it.prospect }),
+                failed_standbys: setbacks.count,
+            };
+            let step = policy::decide(&situation);
+            tracing::debug!(run = start.run.id, ?situation, ?step, "a look at the target");
+            // Where saving may be cut off, nothing would end the wait for it.
+            let may_wait = situation.pace.is_some() && !watch.is_on_one_machine && candidate.is_some();
+            let _standby = match (step, candidate) {
+                (Step::Stay, _) => continue,
+                (Step::StandBy, Some(candidate)) => match self.stand_by(&candidate, &situation, &mut setbacks).await {
+                    Some(standby) => Some(standby),
+                    None => {
+                        leavers_seen = 0;
+                        continue;
+                    }
+                },
+                (Step::Switch, Some(candidate)) => {
+                    self.aim_at(&candidate, None);
+                    None
+                }
+                _ => None,
+            };
+            if may_wait {
+                self.loop_end.wind_down(lease).await;
+            }
+            return;
+        }
+    }
+
+    /// The layout has what an earlier coordinator has found out.
+    fn assume_speeds(&self) {
+        let start = &self.executor.start;
+        let mut capacities = start.capacities.clone();
+        let median = *capacities.select_nth_unstable(start.capacities.len() / 2).1 as f64;
+        let speeds = &mut self.course.0.lock().speeds;
+        for (Member { name, .. }, &capacity) in start.worker_group.iter().zip(&start.capacities) {
+            speeds.assume(name, capacity as f64 / median);
+        }
+    }
+
+    fn aim_at(&self, Candidate { record, .. }: &Candidate, prepared: Option<Keepers>) {
+        let (known, is_prepared) = (&mut *self.course.0.lock(), prepared.is_some());
+        known.target = Some(Target { workers: record.workers.clone(), layout: record.layout.clone(), is_prepared });
+        prepared.into_iter().for_each(|keepers| known.keepers = Arc::new(keepers));
+    }
+
+    /// Gives nothing if the standby fails, or must make way for a leaver's.
+    async fn stand_by(
+        &self,
+        candidate: &Candidate<'_>,
+        situation: &Situation,
+        setbacks: &mut Setbacks,
+    ) -> Option<standby::Standby<'_>> {
+        let (present, Candidate { start, rows, deal, .. }) = (&self.executor.start, candidate);
+        let (ranks, fleet) = (rows.ranks_in(&start.worker_group), &self.setting.lease.service.fleet);
+        let is_relieved =
+            |&rank: &usize| ranks[rank].is_none_or(|new| start.capacities[new] + 1 < present.capacities[rank]);
+        let relieved =
+            Vec::from_iter((0..ranks.len()).filter(is_relieved).map(|rank| &present.worker_group[rank].name));
+        let (run, workers) = (&start.run.id, start.worker_group.len());
+        tracing::info!(run, workers, ?relieved, "shards move to a standby");
+        let is_outdated = async {
+            match situation.notice {
+                Some(notice) => sleep(STANDBY_TIME.saturating_sub(notice)).await,
+                None => self.loop_end.leavers.until(|leavers| !leavers.is_empty()).await,
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = standby::prepare(self.setting, self.executor, start.clone(), (rows, deal)) => outcome,
+            () = is_outdated => return None,
+        };
+        match outcome {
+            Ok((standby, keepers)) => {
+                self.aim_at(candidate, Some(keepers));
+                self.course.0.lock().moves_for_speed += u32::from(situation.notice.is_none() && !relieved.is_empty());
+                Some(standby)
+            }
+            Err((reporter, cause)) => {
+                let reporter = reporter.min(workers - 1);
+                tracing::warn!(run, reporter = start.worker_group[reporter].name, ?cause, "the standby is given up");
+                use RetryableFailure::{CannotSpill, FetchTooLarge, NoRoom};
+                self.course.0.lock().has_lacked_room |= matches!(cause, NoRoom(_) | CannotSpill(_) | FetchTooLarge);
+                setbacks.blocklist.note(fleet, &start.worker_group, reporter, &cause);
+                setbacks.not_before = Instant::now() + ASKING_GAP * (1 << setbacks.count.min(MOST_DOUBLINGS));
+                setbacks.count += 1;
+                None
+            }
+        }
+    }
+}

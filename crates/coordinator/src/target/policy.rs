@@ -1,0 +1,168 @@
+//! When a run leaves its epoch for its target. This is the one rule for a stop, a drain, a return, new machines, uneven
+//! shares and a machine that stays slow.
+//!
+//! A worker that leaves must be relieved. Any other change is made if it will repay its cost twice.
+
+use std::time::Duration;
+
+/// The gain is a forecast and the cost is certain.
+const MARGIN: f64 = 2.0;
+/// New shares among the same workers must shorten an iteration by this part. Less is lost in the noise of measuring.
+pub(super) const LEAST_RELIEF: f64 = 0.1;
+/// Slowness is expected to last so many times as long as it has.
+const PERSISTENCE: f64 = 4.0;
+/// A run that ends within this time is left to end.
+const SOON: Duration = Duration::from_secs(1);
+/// A leaver is kept for so long if its rows cannot be handed over. Most runs have ended by then.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// It stays for 25 s, so after this the versions under way must be saved, whatever a standby has got.
+pub(super) const STANDBY_TIME: Duration = Duration::from_secs(20);
+/// A leaver does not wait for a third.
+const MOST_FAILED_STANDBYS: u32 = 2;
+/// A younger epoch is left to prepare.
+const LEAST_AGE: Duration = Duration::from_secs(5);
+
+/// What is known at one look.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Situation {
+    pub workers: usize,
+    pub age: Duration,
+    /// How long an iteration takes, and how many may still come. The work before the loop is not done without it.
+    pub pace: Option<(Duration, u64)>,
+    /// How long ago the first worker has said that it stops or drains.
+    pub notice: Option<Duration>,
+    pub coordinator_leaves: bool,
+    /// Without it the run has nowhere to go.
+    pub prospect: Option<Prospect>,
+    pub failed_standbys: u32,
+}
+
+/// What the target offers.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Prospect {
+    pub workers: usize,
+    /// The most failures in a row that a newcomer's machine has had. Each after the first doubles the gain that is asked for.
+    pub failures: u32,
+    /// By what part an iteration would get shorter, going by the workers' measured speeds.
+    pub relief: f64,
+    /// For how long that has been seen.
+    pub lasted: Duration,
+    /// The time that the loop would lose by the change.
+    pub cost: Duration,
+    /// Whether its tables can be prepared beside the loop.
+    pub may_stand_by: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    Stay,
+    /// Prepare the target beside the loop, and then switch.
+    StandBy,
+    /// End the epoch. The next one prepares the target while the loop waits.
+    Switch,
+    /// End the epoch, so that another worker coordinates the same group. That one will relieve this.
+    HandOver,
+}
+
+pub(super) fn decide(now: &Situation) -> Step {
+    let Some((iteration, iterations)) = now.pace else {
+        // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.
+        let is_far_larger = now.prospect.is_some_and(|it| it.workers > 2 * now.workers);
+        return if is_far_larger && now.age >= LEAST_AGE { Step::Switch } else { Step::Stay };
+    };
+    let left = iteration.as_secs_f64() * iterations as f64;
+    match (now.notice, now.prospect) {
+        (Some(notice), _) if notice < PATIENCE && left < SOON.as_secs_f64() => Step::Stay,
+        (Some(_), Some(it)) if it.may_stand_by && now.coordinator_leaves => Step::HandOver,
+        (Some(notice), Some(it)) if it.may_stand_by => {
+            let is_in_time = notice < STANDBY_TIME && now.failed_standbys < MOST_FAILED_STANDBYS;
+            if is_in_time { Step::StandBy } else { Step::Switch }
+        }
+        (Some(notice), _) if notice >= PATIENCE => Step::Switch,
+        (None, Some(it)) if repays(now.workers, &it, left) => {
+            if it.may_stand_by {
+                Step::StandBy
+            } else {
+                Step::Switch
+            }
+        }
+        _ => Step::Stay,
+    }
+}
+
+fn repays(workers: usize, prospect: &Prospect, seconds_left: f64) -> bool {
+    let by_workers = (1.0 - workers as f64 / prospect.workers as f64) * seconds_left;
+    let relief = if prospect.relief >= LEAST_RELIEF { prospect.relief } else { 0.0 };
+    let by_shares = relief * seconds_left.min(PERSISTENCE * prospect.lasted.as_secs_f64());
+    let margin = MARGIN * f64::from(prospect.failures.max(1) - 1).exp2();
+    by_workers.max(by_shares) > margin * prospect.cost.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Step::*, *};
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const SAME: Prospect =
+        Prospect { workers: 8, failures: 0, relief: 0.0, lasted: Duration::ZERO, cost: SECOND, may_stand_by: true };
+    const CALM: Situation = Situation {
+        workers: 8,
+        age: Duration::from_secs(9),
+        pace: Some((SECOND, 100)),
+        notice: None,
+        coordinator_leaves: false,
+        prospect: Some(SAME),
+        failed_standbys: 0,
+    };
+
+    fn with(prospect: Prospect, iterations: u64) -> Step {
+        decide(&Situation { prospect: Some(prospect), pace: Some((SECOND, iterations)), ..CALM })
+    }
+
+    #[test]
+    fn a_leaver_is_relieved_whatever_that_costs() {
+        let prospect = Some(Prospect { workers: 7, cost: 1000 * SECOND, ..SAME });
+        let told = Situation { notice: Some(Duration::ZERO), prospect, ..CALM };
+        assert_eq!([decide(&CALM), decide(&told)], [Stay, StandBy]);
+        assert_eq!(decide(&Situation { coordinator_leaves: true, ..told }), HandOver);
+        assert_eq!(decide(&Situation { failed_standbys: 2, ..told }), Switch);
+        assert_eq!(decide(&Situation { notice: Some(STANDBY_TIME), ..told }), Switch);
+    }
+
+    #[test]
+    fn it_is_kept_for_a_while_if_the_run_is_about_to_end_or_cannot_stand_by() {
+        let ending = Situation { pace: Some((SECOND / 10, 5)), ..CALM };
+        let tight = Situation { prospect: Some(Prospect { may_stand_by: false, ..SAME }), ..CALM };
+        let alone = Situation { prospect: None, ..CALM };
+        let after = |notice| [ending, tight, alone].map(|it| decide(&Situation { notice: Some(notice), ..it }));
+        assert_eq!([after(SECOND), after(PATIENCE)], [[Stay; 3], [StandBy, Switch, Switch]]);
+    }
+
+    #[test]
+    fn only_a_far_larger_group_interrupts_preparation() {
+        let preparing = |workers, notice| {
+            decide(&Situation { pace: None, notice, prospect: Some(Prospect { workers, ..SAME }), ..CALM })
+        };
+        assert_eq!([preparing(16, None), preparing(7, Some(STANDBY_TIME)), preparing(17, None)], [Stay, Stay, Switch]);
+    }
+
+    #[test]
+    fn a_run_grows_only_if_enough_is_left_to_repay_it() {
+        let (sound, flapping) = (Prospect { workers: 16, ..SAME }, Prospect { workers: 16, failures: 3, ..SAME });
+        assert_eq!(
+            [with(sound, 4), with(sound, 5), with(flapping, 16), with(flapping, 17)],
+            [Stay, StandBy, Stay, StandBy]
+        );
+        assert_eq!(
+            [with(Prospect { may_stand_by: false, ..sound }, 5), with(Prospect { workers: 7, ..SAME }, 999)],
+            [Switch, Stay]
+        );
+    }
+
+    #[test]
+    fn nothing_moves_for_a_hiccup_a_small_gain_or_the_last_iterations() {
+        let slow = |relief, seconds| Prospect { relief, lasted: SECOND * seconds, ..SAME };
+        assert_eq!([with(slow(0.4, 1), 999), with(slow(0.09, 999), 999), with(slow(0.4, 999), 4)], [Stay; 3]);
+        assert_eq!(with(slow(0.4, 2), 999), StandBy);
+    }
+}

@@ -1,0 +1,81 @@
+//! Works out a run's target for a given worker group, and what it would gain and cost.
+
+use std::time::Duration;
+
+use baton_protocol::{copies::Member, record::RunRecord};
+use baton_runtime::Start;
+
+use super::{
+    Steering,
+    pace::Stretch,
+    policy::Prospect,
+    shares::{Deal, Rows, Share},
+};
+use crate::sharding;
+
+/// About how fast one worker gives its rows to others.
+const COPY_BYTES_PER_SECOND: f64 = 500e6;
+/// The pipeline runs empty before the new epoch, and has to fill again.
+const SWITCH_ITERATIONS: u32 = 2;
+
+/// An epoch that could follow the present one.
+pub(super) struct Candidate<'a> {
+    /// The run's record as that epoch would have it.
+    pub record: RunRecord,
+    pub start: Start,
+    pub rows: Rows<'a>,
+    pub deal: Deal,
+    pub prospect: Prospect,
+}
+
+impl<'a> Steering<'a> {
+    pub(super) fn candidate(
+        &self,
+        worker_group: &[Member],
+        iteration: Duration,
+        stretch: Option<Stretch>,
+    ) -> Candidate<'a> {
+        let (lease, submission, present) = (self.setting.lease, self.setting.submission, &self.executor.start);
+        let (service, course, before) = (&lease.service, self.course.0.lock(), lease.record());
+        let speeds_of = |group: &[Member]| Vec::from_iter(group.iter().map(|member| course.speeds.of(&member.name)));
+        let (mut record, speeds) = (before.clone(), speeds_of(worker_group));
+        sharding::regroup(service, &mut record, submission, (worker_group, None));
+        record.layout.weigh(&record.workers, &speeds);
+        let start = self.setting.describe(&record, worker_group);
+
+        let rows = Rows::of(self.executor, &self.loop_end.split_pool);
+        let deal = rows.deal(worker_group, &start.capacities);
+        let loads = |shares: Vec<Share>| Vec::from_iter(shares.into_iter().map(|share| rows.load(share)));
+        let old = loads(rows.shares(present.worker_group.len(), &rows.present_deal(), &present.owners));
+        let new = loads(rows.shares(worker_group.len(), &deal, &start.owners));
+        let slowest = |loads: &[f64], speeds: &[f64]| loads.iter().zip(speeds).map(|(a, b)| a / b).fold(0.0, f64::max);
+        let (old_time, new_time) = (slowest(&old, &speeds_of(&present.worker_group)), slowest(&new, &speeds));
+        // Among other runs a second on the slowest worker's thread is several on the clock.
+        let busy_part = stretch.map_or(0.0, |it| it.seconds_for_all * old_time / it.iteration.as_secs_f64().max(1e-6));
+        let relief = (1.0 - new_time / old_time) * (busy_part * service.executors.count() as f64).min(1.0);
+
+        let ranks = rows.ranks_in(worker_group);
+        let given = old.iter().zip(&ranks).map(|(load, rank)| load - rank.map_or(0.0, |rank| new[rank]));
+        let own_bytes = self.executor.movable_bytes().iter().sum::<u64>() as f64;
+        let given_bytes = given.fold(0.0, f64::max) * own_bytes / old[present.coordinator].max(1e-6);
+        let newcomers = worker_group.iter().filter(|member| !before.workers.contains(&member.name));
+        let failures = newcomers.map(|member| member.failures.in_a_row()).max().unwrap_or(0);
+        // With other shards, two sets of tables are in memory at once.
+        let is_same_size = sharding::is_same_size(&record.layout, &before.layout);
+        let bytes_each = submission.demand.bytes / worker_group.len().min(old.len()) as u64;
+        let has_room = is_same_size || 2 * bytes_each < service.fleet.me.table_bytes;
+        let may_stand_by = has_room && !present.is_tight && !present.is_frugal && !course.has_lacked_room;
+        let only_copies = may_stand_by && is_same_size && failures < 2;
+        let cost = self.start_time
+            + iteration * SWITCH_ITERATIONS
+            + stretch.map(|it| it.one_off).unwrap_or_default()
+            + if only_copies {
+                Duration::from_secs_f64(given_bytes / COPY_BYTES_PER_SECOND)
+            } else {
+                course.preparation
+            };
+        let (workers, lasted) = (worker_group.len(), Duration::ZERO);
+        let prospect = Prospect { workers, failures, relief, lasted, cost, may_stand_by };
+        Candidate { record, start, rows, deal, prospect }
+    }
+}

@@ -1,0 +1,112 @@
+//! Who works on which rows: now, and in a target.
+
+use baton_plan::Placement;
+use baton_protocol::{Rank, copies::Member};
+use baton_runtime::{Executor, Key, Start};
+
+use crate::{
+    balance::even_out,
+    handover::Transfer,
+    keepers::Keepers,
+    work_stealing::{Owned, SplitPool},
+    worker_group::names,
+};
+
+/// The prepared rows that an epoch's loop reads.
+pub(super) struct Rows<'a> {
+    executor: &'a Executor,
+    /// By stage.
+    splits: Vec<Vec<Owned>>,
+    /// How much of them is in splits, and not in shards.
+    split_part: f64,
+}
+
+/// One worker's part of all splits, and of all shards.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    splits: f64,
+    shards: f64,
+}
+
+/// The owner of each split in some worker group, by stage.
+pub(super) struct Deal(Vec<Vec<Rank>>);
+
+impl<'a> Rows<'a> {
+    pub fn of(executor: &'a Executor, split_pool: &SplitPool) -> Self {
+        let [splits, shards] = executor.movable_bytes();
+        let tables = Vec::from_iter(executor.plan.tables_read_in_loop());
+        Self {
+            executor,
+            splits: split_pool.owned(&tables),
+            split_part: splits as f64 / (splits + shards).max(1) as f64,
+        }
+    }
+
+    pub fn present_deal(&self) -> Deal {
+        Deal(self.splits.iter().map(|splits| splits.iter().map(|(owner, ..)| *owner).collect()).collect())
+    }
+
+    /// Even shares for these workers, by their capacities.
+    pub fn deal(&self, worker_group: &[Member], capacities: &[u64]) -> Deal {
+        let ranks = self.ranks_in(worker_group);
+        let jobs = |splits: &Vec<Owned>| Vec::from_iter(splits.iter().map(|&(owner, _, bytes)| (bytes, ranks[owner])));
+        Deal(self.splits.iter().map(|splits| even_out(&jobs(splits), capacities)).collect())
+    }
+
+    /// For each worker of the epoch, its rank in another group.
+    pub fn ranks_in(&self, worker_group: &[Member]) -> Vec<Option<Rank>> {
+        let rank = |member: &Member| worker_group.binary_search_by(|other| other.name.cmp(&member.name)).ok();
+        self.executor.start.worker_group.iter().map(rank).collect()
+    }
+
+    /// By rank, with this `deal`, and these `owners` of the shards.
+    pub fn shares(&self, workers: usize, deal: &Deal, owners: &[Rank]) -> Vec<Share> {
+        let mut shares = vec![Share::default(); workers];
+        let all_bytes = self.splits.iter().flatten().map(|split| split.2).sum::<u64>().max(1) as f64;
+        self.dealt(deal).for_each(|(split, owner)| shares[owner].splits += split.2 as f64 / all_bytes);
+        owners.iter().for_each(|&owner| shares[owner].shards += 1.0 / owners.len() as f64);
+        shares
+    }
+
+    /// A worker's part of all work.
+    pub fn load(&self, share: Share) -> f64 {
+        self.split_part * share.splits + (1.0 - self.split_part) * share.shards
+    }
+
+    /// Whether its time says how fast it is. The loop may also shuffle rows to shards that have no table, and with far more of
+    /// those than of the splits, a worker would seem slow.
+    pub fn is_telling(&self, share: Share) -> bool {
+        2.0 * self.load(share) >= share.splits.max(share.shards)
+    }
+
+    /// What changes hands on the way to a standby with this `deal`.
+    pub fn transfers(&self, standby: &Start, deal: &Deal) -> Vec<Transfer> {
+        let (Executor { plan, start, .. }, ranks) = (self.executor, self.ranks_in(&standby.worker_group));
+        let mut transfers = Vec::new();
+        for ((from, keys, _), to) in self.dealt(deal) {
+            let parts = keys.iter().map(|&(table, key)| Key::split(plan, table, key));
+            transfers.extend(parts.map(|part| Transfer { part, from: *from, to }));
+        }
+        let mut sharded = Vec::from_iter(plan.tables_read_in_loop());
+        sharded.retain(|&table| plan.tables[table].placement == Placement::Sharded);
+        for (shard, (&from, &to)) in start.owners.iter().zip(&standby.owners).enumerate() {
+            transfers.extend(sharded.iter().map(|&table| Transfer { part: Key::shard(plan, table, shard), from, to }));
+        }
+        transfers.retain(|it| ranks[it.from] != Some(it.to));
+        transfers.sort_by_key(|it| it.part);
+        transfers.dedup_by_key(|it| it.part);
+        transfers
+    }
+
+    pub fn keepers(&self, worker_group: &[Member], deal: &Deal) -> Keepers {
+        let plan = &self.executor.plan;
+        let of_split = |((_, keys, _), rank): (&Owned, Rank)| {
+            Vec::from_iter(keys.iter().map(|&(table, key)| (Key::split(plan, table, key), rank)))
+        };
+        Keepers { names: names(worker_group), ranks: self.dealt(deal).flat_map(of_split).collect() }
+    }
+
+    fn dealt(&self, Deal(owners): &Deal) -> impl Iterator<Item = (&Owned, Rank)> {
+        self.splits.iter().flatten().zip(owners.iter().flatten().copied())
+    }
+}
