@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 import oracle
 from harness import wait_for
 from harness.command import TIMEOUT_S
@@ -51,7 +53,43 @@ def test_the_heirs_read_a_lost_share_once_and_a_stand_in_copies_the_small_table(
     oracle.compare(tmp_path / "want", tmp_path / "got")
 
 
-def test_a_worker_that_is_told_to_stop_stays_in_its_epoch_for_a_while_and_joins_no_other(tmp_path):
+def test_a_worker_that_is_told_to_stop_and_has_nowhere_to_hand_its_rows_stays_for_a_while(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "long.yaml"
+    write_data(data, TABLES)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    with Fleet(tmp_path, 2, members=1, BATON_REPLAN="never") as fleet:
+        run = fleet.command("submit", workflow, "--data", data, "--workers", 2).stdout.strip()
+        coordinator = fleet.wait_for_version(run, 1)["coordinator"]
+        leaver = next(worker for worker in fleet.workers if worker.name != coordinator)
+        began = time.monotonic()
+        leaver.stop()
+        assert time.monotonic() - began >= 8
+
+
+@pytest.mark.parametrize("strategy", ["cheapest", "shuffle"])
+def test_a_rolling_restart_reads_no_row_again_and_loses_no_epoch(tmp_path, strategy):
+    data, workflow = tmp_path / "data", tmp_path / "long.yaml"
+    write_data(data, TABLES, files=32)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    variables = {"BATON_SPLIT_BYTES": "1KiB", "BATON_REPLAN": "never", "BATON_CACHE_DISK": "0"}
+    with Fleet(tmp_path, 4, members=1, BATON_STRATEGY=strategy, **variables) as fleet:
+        run = fleet.command("submit", workflow, "--data", data, "--workers", 4).stdout.strip()
+        fleet.wait_for_version(run, 1)
+        for worker in fleet.workers:
+            worker.stop()
+            assert worker.name not in fleet.status(run)["workers"]
+            worker.start()
+            status = fleet.wait_for_status(run, "its return", lambda now, name=worker.name: name in now["workers"])
+            fleet.wait_for_version(run, status["saved_version"] + 1)
+        assert fleet.metric("baton_scan_source_values_total") == 0 and not fleet.logged("cause=Lost")
+        fleet.command("cancel", run)
+        saved = fleet.status(run)["saved_version"]
+        fleet.command("results", run, "--out", tmp_path / "got", check=False)
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
+    oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+def test_a_worker_that_is_told_to_stop_stays_until_its_run_has_moved_on_and_joins_no_other(tmp_path):
     data, workflow = tmp_path / "data", tmp_path / "long.yaml"
     write_data(data, TABLES)
     workflow.write_text(WORKFLOW.format(iterations=1_000_000))
@@ -59,12 +97,12 @@ def test_a_worker_that_is_told_to_stop_stays_in_its_epoch_for_a_while_and_joins_
         run = fleet.submit(workflow, data)
         leaver = fleet.worker(fleet.wait_for_version(run, 1)["coordinator"])
         fleet.addresses = ",".join(worker.address for worker in fleet.workers if worker is not leaver)
-        began = time.monotonic()
         leaver.signal(signal.SIGTERM)
         wait_for("the worker to hear it", lambda: fleet.logged("worker stops"))
         workflow.write_text(WORKFLOW.format(iterations=2))
         assert leaver.name not in fleet.wait_for_phase(fleet.submit(workflow, data), "finished")["workers"]
-        assert leaver.process.wait(TIMEOUT_S) == -signal.SIGTERM and time.monotonic() - began >= 8
+        assert leaver.process.wait(TIMEOUT_S) == -signal.SIGTERM
         leaver.process = None
-        status = fleet.wait_for_status(run, "a new epoch", lambda status: leaver.name not in status["workers"])
+        status = fleet.status(run)
+        assert leaver.name not in status["workers"] and not fleet.logged("cause=Lost")
         fleet.wait_for_version(run, status["saved_version"] + 1)

@@ -65,7 +65,7 @@ def test_shards_move_off_a_slow_worker(tmp_path):
 
         def has_moved():
             logs = "".join(log.read_text() for log in (cluster.folder / "logs").glob("*.log"))
-            return re.search(f"shards move away.*from=.*{slow['name']}", logs)
+            return re.search(f"shards move to a standby.*relieved=.*{slow['name']}", logs)
 
         with slowed(slow["pid"]):
             epoch = cluster.status(run)["epoch"]
@@ -90,7 +90,7 @@ def test_splits_that_stay_where_they_are_read_move_too_and_are_not_read_again(tm
 
         def has_moved():
             logs = "".join(log.read_text() for log in (tmp_path / "logs").glob("worker*.log"))
-            return re.search(f"shards move away.*splits=[1-9].*from=.*{slow.name}", logs)
+            return re.search(f"(?s)relieved=[^\\n]*{slow.name}.*the standby is ready[^\\n]*copied=[1-9]", logs)
 
         with slowed(slow.process.pid):
             epoch = fleet.status(run)["epoch"]

@@ -34,9 +34,9 @@ impl Worker {
         self.parts.fleet.host.spawn(async move { _ = fleet.stay_registered().await });
         sleep(if executors.count() > 0 { SUCCESSION_TIME } else { ARRIVAL_TIME }).await;
         loop {
-            let epochs = executors.all();
+            let (is_joining, epochs) = (executors.is_joining(), executors.all());
             let are_over = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay(began)))).await;
-            if epochs.is_empty() || are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
+            if (epochs.is_empty() && !is_joining) || are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
                 return;
             }
             sleep(SUCCESSION_TIME).await;

@@ -53,7 +53,7 @@ pub struct Executors {
     pub(crate) isolation: Isolation,
     pub(crate) neighbours: Neighbours,
     pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,
-    /// The epochs that this worker coordinates, and is still planning.
+    /// The epochs that this worker is still planning.
     pub(crate) planning: Mutex<BTreeSet<Fence>>,
     /// The ids that [`Executors::next_orphan`] has yet to give.
     pub(crate) orphans: Shared<BTreeSet<String>>,
@@ -112,6 +112,11 @@ impl Executors {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.running.lock().len()
+    }
+
+    /// Whether the worker is about to be in one more.
+    pub fn is_joining(&self) -> bool {
+        !self.planning.lock().is_empty()
     }
 
     /// Waits until an executor has lost its coordinator and it is this worker's turn to take over. Gives the run's id.

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::{
     pace::Pace,
-    policy::{LEAST_RELIEF, Prospect, STANDBY_TIME, Situation, Step},
+    policy::{LEAST_RELIEF, PATIENCE, Prospect, STANDBY_TIME, Situation, Step},
     prospect::Candidate,
     speeds::Speeds,
 };
@@ -215,7 +215,9 @@ impl Steering<'_> {
                 _ => None,
             };
             if may_wait {
-                self.loop_end.wind_down(lease).await;
+                // The next coordinator needs most of this worker's time.
+                let is_hurried = step == Step::HandOver && record.fruitless_epochs() == 0;
+                _ = timeout(if is_hurried { PATIENCE } else { Duration::MAX }, self.loop_end.wind_down(lease)).await;
             }
             return;
         }

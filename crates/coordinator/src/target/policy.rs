@@ -14,7 +14,7 @@ const PERSISTENCE: f64 = 4.0;
 /// A run that ends within this time is left to end.
 const SOON: Duration = Duration::from_secs(1);
 /// A leaver is kept for so long if its rows cannot be handed over. Most runs have ended by then.
-const PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 /// It stays for 25 s, so after this the versions under way must be saved, whatever a standby has got.
 pub(super) const STANDBY_TIME: Duration = Duration::from_secs(20);
 /// A leaver does not wait for a third.

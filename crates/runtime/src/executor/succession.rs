@@ -42,9 +42,9 @@ pub(super) async fn while_epoch_lasts<T>(
             self.0.planning.lock().remove(&self.1);
         }
     }
+    executors.planning.lock().insert(start.fence);
+    let _noted = Noted(executors, start.fence);
     if is_coordinator {
-        executors.planning.lock().insert(start.fence);
-        let _noted = Noted(executors, start.fence);
         return Some(planning.await);
     }
     let (coordinator, question) = (&start.worker_group[start.coordinator], Request::IsRunning { fence: start.fence });

@@ -20,10 +20,12 @@ use crate::{
 
 const RULE: &str = "the loop waits for rows only when they were lost without notice";
 const GLANCE_GAP: Duration = Duration::from_millis(5);
+/// No worker waits longer for a run that has saved in its epoch.
+const USUAL_STAY: Duration = Duration::from_secs(25);
 /// So that a run outlasts several restarts.
 const SLOWEST_JOB_MS: u64 = 300;
 
-/// Nothing else goes wrong. No epoch may then end by a loss, and mostly nothing is read again.
+/// Nothing else goes wrong. Each worker stays until the run has moved on, and mostly nothing is read again.
 pub async fn rolling_restart(cluster: Arc<Cluster>, _: u64) {
     let world = &cluster.world;
     *cluster.least_memory_bytes.lock() = 1 << 30;
@@ -37,16 +39,16 @@ pub async fn rolling_restart(cluster: Arc<Cluster>, _: u64) {
                 }
                 values
             };
-            let read_before = read_by_others().await;
+            let (read_before, began) = (read_by_others().await, world.now());
             stop(&cluster, node).await;
             let record = record(&cluster, "run").expect("it has been submitted");
             if record.phase.has_ended() {
                 return;
-            } else if record.workers.contains(&name(node)) || record.retry_status.cause.is_some() {
-                return world.violate(RULE, format!("w{node} has stopped amid {record:?}"));
-            }
-            world.count("stops that a run did not wait for");
-            if read_by_others().await == read_before {
+            } else if world.now() - began >= USUAL_STAY {
+                world.count("stops that the versions under way outlasted");
+            } else if record.workers.contains(&name(node)) {
+                return world.violate(RULE, format!("w{node} has stopped before epoch {} had moved on", record.epoch));
+            } else if read_by_others().await == read_before {
                 world.count("stops after which nothing was read again");
             }
             cluster.start(node);
