@@ -104,8 +104,10 @@ pub(crate) async fn run(
             let _ = lease.renewed_during(blocklist.other_plans.find(&lease.service.fleet, &executor)).await;
         }
         start::stop(&lease.service, &executor);
-        if matches!(outcome, Outcome::RetryableFailure(..)) && coordinating.loop_end.has_begun() {
-            course.note_end(&executor, &coordinating.loop_end.split_pool);
+        if let Outcome::RetryableFailure(_, cause) = &outcome
+            && coordinating.loop_end.has_begun()
+        {
+            course.note_end(&executor, &coordinating.loop_end, cause);
         }
     }
     outcome
@@ -170,7 +172,7 @@ impl Coordinating<'_> {
             refreshed = refresh::run(self.lease, &self.loop_end, &retention) => refreshed?,
             retained = retention.run(self.lease), if lost.is_none() => retained?,
             served = probation::serve(self.lease), if is_on_probation => served?,
-            () = steering.run(), if !is_on_probation => {}
+            () = Box::pin(steering.run()), if !is_on_probation => {}
             planned = replan::improve(self.lease, &self.loop_end, &executor, planned_until), if lost.is_none() => planned?,
         }
         let is_still_led = self.lease.record().is_coordinated_under(self.lease.fence);

@@ -39,7 +39,7 @@ const CALL_ALL_AFTER: Duration = Duration::from_millis(500);
 /// A worker gets only this long to answer if another of its machine has just been lost.
 const NEIGHBOUR_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// Any recovery does without up to one in so many of a run's workers. That of a large run may do without nearly half.
+/// Any recovery does without up to one in so many of a run's workers. That of a large run may do without a quarter.
 const MISSING_DIVISOR: usize = 16;
 
 /// How many workers an epoch should have.
@@ -59,7 +59,8 @@ impl Width {
         // The demand is a generous guess.
         let (homes, to_fit) =
             (layout.homes.len(), (demand.bytes / 2).max(submission.footprint_bytes) / fleet.me.table_bytes.max(1));
-        let spare = if layout.is_fine() { homes.saturating_sub((homes / 2 + 1).max(to_fit as usize + 1)) } else { 0 };
+        let spare =
+            if layout.is_fine() { homes.saturating_sub((homes - homes / 4).max(to_fit as usize + 1)) } else { 0 };
         Self::new(demand.workers.min(MAX_RUN_WORKERS), (homes, spare), fleet.size())
     }
 
@@ -225,11 +226,11 @@ pub(crate) async fn gather(
         ask_in_turn(service, &members, (placement, leavers), width, submission, blocklist, &has_second_machine)
     };
     let asking = async {
-        let gathered = ask(leavers).await?;
+        let gathered = Box::pin(ask(leavers)).await?;
         // They could hand their rows over to no epoch that can save.
         let stayers = gathered.worker_group.iter().enumerate().filter(|(rank, _)| !gathered.leavers.contains(rank));
         let is_in_vain = !gathered.leavers.is_empty() && machines(stayers.map(|(_, it)| it)) < DURABLE_COPIES;
-        if is_in_vain { ask(Leavers::Go).await } else { Ok(gathered) }
+        if is_in_vain { Box::pin(ask(Leavers::Go)).await } else { Ok(gathered) }
     };
     tokio::select! {
         biased;

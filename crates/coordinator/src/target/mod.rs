@@ -32,7 +32,6 @@ use crate::{
     keepers::Keepers,
     loop_end::LoopEnd,
     start::Setting,
-    work_stealing::SplitPool,
     worker_group::{self, Blocklist, Leavers, Width},
 };
 
@@ -62,6 +61,8 @@ struct Known {
     /// The longest that the work before the loop has taken. A later epoch may have found all its tables made.
     preparation: Duration,
     has_lacked_room: bool,
+    /// How long after its notice a leaver was last lost.
+    short_notice: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -89,8 +90,16 @@ impl Course {
     }
 
     /// An epoch has ended, and another may follow.
-    pub fn note_end(&self, executor: &Executor, split_pool: &SplitPool) {
+    pub fn note_end(
+        &self,
+        executor: &Executor,
+        LoopEnd { split_pool, leavers, .. }: &LoopEnd,
+        cause: &RetryableFailure,
+    ) {
         let known = &mut *self.0.lock();
+        if let RetryableFailure::Lost { worker, .. } = cause {
+            known.short_notice = leavers.peek(|it| it.get(worker).map(Instant::elapsed)).or(known.short_notice);
+        }
         if !known.target.as_ref().is_some_and(|target| target.is_prepared) {
             known.keepers = Arc::new(Keepers::in_epoch(executor, split_pool));
         }
@@ -124,6 +133,7 @@ impl Steering<'_> {
         let mut setbacks = Setbacks { count: 0, not_before: began, blocklist: self.setting.blocklist.clone() };
         let (mut prepared_at, mut asked_at, mut uneven_since, mut leavers_seen) = (None, began, None, 0);
         let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
+        let short_notice = self.course.0.lock().short_notice.filter(|_| lease.record().fruitless_epochs() > 1);
         self.assume_speeds();
         loop {
             let is_news = async {
@@ -137,7 +147,7 @@ impl Steering<'_> {
                 sleep(LOOK_GAP).await;
             }
             if prepared_at.is_none() && self.executor.is_prepared() {
-                prepared_at = Some(Instant::now());
+                (prepared_at, leavers_seen) = (Some(Instant::now()), 0);
                 let known = &mut *self.course.0.lock();
                 known.preparation = known.preparation.max(began.elapsed());
                 tracing::debug!(run = start.run.id, epoch = start.epoch, after = ?began.elapsed(), "the loop begins");
@@ -152,7 +162,7 @@ impl Steering<'_> {
                 true => began.elapsed() >= LEAST_AGE_ALONE && asked_at.elapsed() >= ASKING_GAP_ALONE,
                 false => is_short && asked_at.elapsed() >= ASKING_GAP.max(ASKING_GAP_PER_WORKER * workers as u32),
             };
-            let must_ask = prepared_at.is_some()
+            let must_ask = (prepared_at.is_some() || short_notice.is_some())
                 && !leavers.is_empty()
                 && (leavers.len() > leavers_seen || asked_at.elapsed() >= ASKING_GAP);
             let mut available = None;
@@ -192,6 +202,7 @@ impl Steering<'_> {
                 pace: iteration.map(|iteration| (iteration, record.last_version().saturating_sub(complete))),
                 notice: leavers.values().min().map(Instant::elapsed),
                 coordinator_leaves: !fleet.takes_work(),
+                short_notice,
                 prospect: candidate.as_ref().map(|it| Prospect { lasted, ..it.prospect }),
                 failed_standbys: setbacks.count,
             };
@@ -263,7 +274,7 @@ impl Steering<'_> {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = standby::prepare(self.setting, self.executor, start.clone(), (rows, deal)) => outcome,
+            outcome = Box::pin(standby::prepare(self.setting, self.executor, start.clone(), (rows, deal))) => outcome,
             () = is_outdated => return None,
         };
         match outcome {

@@ -32,6 +32,8 @@ pub(super) struct Situation {
     /// How long ago the first worker has said that it stops or drains.
     pub notice: Option<Duration>,
     pub coordinator_leaves: bool,
+    /// If the last epoch has saved nothing, and a leaver was killed before it was relieved: how long after its notice.
+    pub short_notice: Option<Duration>,
     /// Without it the run has nowhere to go.
     pub prospect: Option<Prospect>,
     pub failed_standbys: u32,
@@ -68,7 +70,10 @@ pub(super) fn decide(now: &Situation) -> Step {
     let Some((iteration, iterations)) = now.pace else {
         // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.
         let is_far_larger = now.prospect.is_some_and(|it| it.workers > 2 * now.workers);
-        return if is_far_larger && now.age >= LEAST_AGE { Step::Switch } else { Step::Stay };
+        // An epoch that begins now lasts until the next leaver is killed, and so about twice as long as this one would.
+        let is_doomed =
+            now.notice.is_some() && now.prospect.is_some() && now.short_notice.is_some_and(|it| now.age < it / 2);
+        return if is_doomed || (is_far_larger && now.age >= LEAST_AGE) { Step::Switch } else { Step::Stay };
     };
     let left = iteration.as_secs_f64() * iterations as f64;
     match (now.notice, now.prospect) {
@@ -111,6 +116,7 @@ mod tests {
         pace: Some((SECOND, 100)),
         notice: None,
         coordinator_leaves: false,
+        short_notice: None,
         prospect: Some(SAME),
         failed_standbys: 0,
     };
@@ -144,6 +150,13 @@ mod tests {
             decide(&Situation { pace: None, notice, prospect: Some(Prospect { workers, ..SAME }), ..CALM })
         };
         assert_eq!([preparing(16, None), preparing(7, Some(STANDBY_TIME)), preparing(17, None)], [Stay, Stay, Switch]);
+    }
+
+    #[test]
+    fn where_leavers_are_soon_killed_an_epoch_that_has_just_begun_begins_anew_without_one() {
+        let told = Situation { pace: None, notice: Some(Duration::ZERO), age: SECOND, ..CALM };
+        let with = |seconds: Option<u32>| decide(&Situation { short_notice: seconds.map(|it| SECOND * it), ..told });
+        assert_eq!([with(Some(7)), with(Some(2)), with(None)], [Switch, Stay, Stay]);
     }
 
     #[test]

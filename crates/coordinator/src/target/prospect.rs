@@ -15,8 +15,6 @@ use crate::sharding;
 
 /// About how fast one worker gives its rows to others.
 const COPY_BYTES_PER_SECOND: f64 = 500e6;
-/// The pipeline runs empty before the new epoch, and has to fill again.
-const SWITCH_ITERATIONS: u32 = 2;
 
 /// An epoch that could follow the present one.
 pub(super) struct Candidate<'a> {
@@ -66,8 +64,9 @@ impl<'a> Steering<'a> {
         let has_room = is_same_size || 2 * bytes_each < service.fleet.me.table_bytes;
         let may_stand_by = has_room && !present.is_tight && !present.is_frugal && !course.has_lacked_room;
         let only_copies = may_stand_by && is_same_size && failures < 2;
+        // The pipeline runs empty before the new epoch, and has to fill again.
         let cost = self.start_time
-            + iteration * SWITCH_ITERATIONS
+            + iteration
             + stretch.map(|it| it.one_off).unwrap_or_default()
             + if only_copies {
                 Duration::from_secs_f64(given_bytes / COPY_BYTES_PER_SECOND)

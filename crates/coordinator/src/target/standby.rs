@@ -11,7 +11,7 @@ use std::sync::{
 
 use baton_host::Shared;
 use baton_plan::StageId;
-use baton_protocol::{BEFORE_LOOP, Digest, Fence, Rank, Version, ledger::Ledger, reasons::Reason};
+use baton_protocol::{BEFORE_LOOP, Digest, Fence, Rank, Version, ledger::Ledger, reasons::Reason, saving::Saving};
 use baton_runtime::{Executor, Fault, Feedback, Hindrance, LoopLedger, Open, Piece, RetryableFailure, Start, fan_out};
 use bytes::Bytes;
 use tokio::time::Instant;
@@ -74,7 +74,10 @@ pub(super) async fn prepare<'a>(
             preparation::share_out(fleet, &executor, submission, holdings, head, Some(recovery), &desk.split_pool)
                 .await;
         let stages = common.stages.len();
-        executor.open_everywhere(&Open { version: BEFORE_LOOP, last: false, state: Vec::new(), work: common }, own);
+        executor.open_everywhere(
+            &Open { version: BEFORE_LOOP, last: false, saving: Saving::Now, state: Vec::new(), work: common },
+            own,
+        );
         if !fan_out::until_prepared(fleet, &start, start::asked(&start)).await {
             return Err((start.coordinator, RetryableFailure::Regroup));
         }

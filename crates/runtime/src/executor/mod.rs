@@ -18,7 +18,7 @@
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
-//!   `departure` says when a worker that stops or drains may leave.
+//!   `departure` says when a worker that stops or drains may leave, and `unspill` brings rows back from disk.
 
 mod ahead;
 mod allowance;
@@ -57,6 +57,7 @@ mod statistics;
 mod succession;
 mod tables;
 mod topology;
+mod unspill;
 mod until;
 mod urgency;
 mod version;
@@ -280,6 +281,9 @@ impl Executor {
             executor.spawn(executor.clone().watch_coordinator());
         }
         executor.spawn(executor.clone().report_hindrances());
+        if !executor.start.is_tight && !executor.start.is_frugal && !executor.start.is_standby {
+            executor.spawn(executor.clone().keep_unspilling());
+        }
         Ok(executor)
     }
 

@@ -197,8 +197,11 @@ impl Memory {
     }
 
     fn is_within_count(&self, bytes: usize, keeping: Keeping) -> bool {
-        let limit = (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent);
-        self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= limit
+        self.held_bytes.load(Relaxed) + bytes as u64 * keeping.weight <= self.limit_bytes(keeping)
+    }
+
+    fn limit_bytes(&self, keeping: Keeping) -> u64 {
+        (self.table_bytes / 100).max(1).saturating_mul(keeping.up_to_percent)
     }
 
     /// Counts so many bytes among the rows at rest, until the result is dropped.
@@ -239,6 +242,27 @@ impl Memory {
             self.pressure.note(&spill_buffer);
         }
         spill_buffer
+    }
+
+    /// Whether so many spilled bytes could come back and stay, once idle entries of the cache have made way. `all_bytes` are
+    /// those of their whole table.
+    pub(crate) fn make_room_to_unspill(&self, bytes: usize, all_bytes: usize, keeping: Keeping) -> bool {
+        // With no slack they would be the next to go.
+        let wanted = bytes + bytes / 4;
+        if (all_bytes as u64).saturating_mul(keeping.weight) > self.limit_bytes(keeping) {
+            return false;
+        }
+        while !self.is_within_count(wanted, keeping) && self.cache.evict_unawaited() {}
+        self.drop_idle_for(wanted as u64 * keeping.weight);
+        self.is_within_count(wanted, keeping) && !self.pressure.is_over(wanted as u64 * keeping.weight)
+    }
+
+    /// Reads a batch back for good, if there is room. This belongs on a compute thread.
+    pub(crate) fn unspill(&self, spill_buffer: &Arc<SpillBuffer>, keeping: Keeping) -> Option<()> {
+        self.has_room(spill_buffer.bytes, keeping).then_some(())?;
+        spill_buffer.move_back(spill_buffer.read().ok()?, self.count(spill_buffer.bytes * keeping.weight as usize));
+        self.pressure.note(spill_buffer);
+        Some(())
     }
 
     fn spill(&self, batch: &Batch) -> Option<Box<dyn Spilled>> {

@@ -100,6 +100,14 @@ impl SpillBuffer {
         }
     }
 
+    /// The other way: this `batch` has been read back.
+    pub(super) fn move_back(&self, batch: Batch, counted: Counted) {
+        let mut place = self.place.lock();
+        if matches!(*place, Place::Disk(..)) {
+            *place = Place::Memory { batch, holders: Vec::new(), _counted: counted };
+        }
+    }
+
     /// Gives whether it is in memory. If so, `holder` will be told when that ends.
     fn lend_to(&self, holder: &Arc<Stored>) -> bool {
         let Place::Memory { holders, .. } = &mut *self.place.lock() else { return false };
@@ -145,6 +153,16 @@ impl Stored {
 
     fn let_go(&self) {
         let _freed_outside_the_lock = self.resident.lock().take();
+    }
+
+    /// Takes up its rows again, if all have come back from disk.
+    pub fn reassemble(self: &Arc<Self>) {
+        let batches = self.spill_buffers.iter().map(|spill_buffer| spill_buffer.batch()).collect();
+        let (Some(batches), None) = (batches, self.resident()) else { return };
+        self.resident.lock().get_or_insert_with(|| Arc::new(Part::new(self.schema.clone(), batches)));
+        if !self.spill_buffers.iter().all(|spill_buffer| spill_buffer.lend_to(self)) {
+            self.let_go();
+        }
     }
 
     /// The rows of all of these, of which there is at least one. Nothing is copied.
