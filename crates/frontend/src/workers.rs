@@ -5,11 +5,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use baton_cluster::{Reply, Request};
 use baton_protocol::{
     copies::Member,
-    view::{Refusal, WorkerAddress, WorkerStatus},
+    record::RunRecord,
+    view::{Phase, Refusal, WorkerAddress, WorkerStatus},
 };
 use baton_runtime::{Executor, USUAL_STAY};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Worker, unavailable};
 
@@ -19,7 +20,7 @@ const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the 
 /// The time for an epoch to arrive that has just chosen this worker.
 const ARRIVAL_TIME: Duration = Duration::from_millis(100);
 /// The same for one that follows an epoch of this worker, and wants its rows.
-const SUCCESSION_TIME: Duration = Duration::from_millis(500);
+const SUCCESSION_TIME: Duration = Duration::from_secs(3);
 
 impl Worker {
     /// Takes no new work, and returns when its runs have ended or moved on, or it has waited long enough.
@@ -32,14 +33,32 @@ impl Worker {
         let fleet = self.parts.fleet.clone();
         fleet.forgive_own_failure();
         self.parts.fleet.host.spawn(async move { _ = fleet.stay_registered().await });
-        sleep(if executors.count() > 0 { SUCCESSION_TIME } else { ARRIVAL_TIME }).await;
+        let mut epochs = executors.all();
         loop {
-            let (is_joining, epochs) = (executors.is_joining(), executors.all());
             let are_over = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay(began)))).await;
-            if (epochs.is_empty() && !is_joining) || are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
+            if are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
                 return;
             }
-            sleep(SUCCESSION_TIME).await;
+            let runs = BTreeSet::from_iter(epochs.drain(..).map(|epoch| epoch.start.run.id.clone()));
+            sleep(ARRIVAL_TIME).await;
+            _ = timeout(SUCCESSION_TIME, join_all(Vec::from_iter(runs.iter().map(|id| self.await_successor(id)))))
+                .await;
+            let is_joining = executors.is_joining();
+            epochs = executors.all();
+            if epochs.is_empty() && !is_joining {
+                return;
+            }
+        }
+    }
+
+    /// An epoch of this run has ended here. Returns once the next has come, or is known to do without this worker.
+    async fn await_successor(&self, id: &str) {
+        let is_wanted =
+            |record: RunRecord| record.phase == Phase::Running && record.workers.iter().any(|it| it == self.name());
+        while self.parts.executors.all().iter().all(|epoch| epoch.start.run.id != id)
+            && self.parts.registry.get(id).await.is_ok_and(|entry| entry.record.is_some_and(is_wanted))
+        {
+            sleep(ARRIVAL_TIME).await;
         }
     }
 
