@@ -1,5 +1,7 @@
 # A wide run among dying machines
 
+Partly superseded: rules 4, 6 and 7 have given way to [standbys](standbys.md).
+
 **Problem.** On [the day](a-day-on-a-fleet.md), a run on 400 workers had 27 epochs and saved nothing, and one death cost such a run about 10 s.
 A machine holds 2% of the rows and a worker reads its share in 25 s, so the floor is half a second.
 

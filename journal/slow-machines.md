@@ -1,5 +1,7 @@
 # One slow machine
 
+Partly superseded: shards now move by [a standby](standbys.md), under one policy.
+
 A straggler is a machine that is slower than the others. As each iteration of a loop waits for all workers, one
 straggler sets the pace of the whole run. This entry compares ways to give it less work. A shard is a partition of the
 tables that a run keeps in memory, and an epoch is one attempt at a run with a fixed assignment of shards.

@@ -290,7 +290,7 @@ pub(crate) async fn coordinate(
         refresher = lease.refresher.lock().take();
         must_save = *lease.must_save.lock();
         let has_saved = replayed.is_some() || lease.record().saved_version() > record.saved_version();
-        steps = if has_saved { 0 } else { steps };
+        steps = if has_saved || course.target().is_some() { 0 } else { steps };
         sleep(BACKOFF_STEP * steps.min(most_steps)).await;
         steps = MAX_BACKOFF_STEPS.min(steps + 1);
     }

@@ -8,7 +8,7 @@ use baton_protocol::{
     record::RunRecord,
     view::{Phase, Refusal, WorkerAddress, WorkerStatus},
 };
-use baton_runtime::{Executor, USUAL_STAY};
+use baton_runtime::{Executor, SUCCESSION_TIME, USUAL_STAY};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,8 +19,6 @@ const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the 
 
 /// The time for an epoch to arrive that has just chosen this worker.
 const ARRIVAL_TIME: Duration = Duration::from_millis(100);
-/// The same for one that follows an epoch of this worker, and wants its rows.
-const SUCCESSION_TIME: Duration = Duration::from_secs(3);
 
 impl Worker {
     /// Takes no new work, and returns when its runs have ended or moved on, or it has waited long enough.
@@ -39,8 +37,8 @@ impl Worker {
             if are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
                 return;
             }
-            let runs = BTreeSet::from_iter(epochs.drain(..).map(|epoch| epoch.start.run.id.clone()));
             sleep(ARRIVAL_TIME).await;
+            let runs = executors.lately_left();
             _ = timeout(SUCCESSION_TIME, join_all(Vec::from_iter(runs.iter().map(|id| self.await_successor(id)))))
                 .await;
             let is_joining = executors.is_joining();

@@ -1,7 +1,7 @@
 //! All the executors of one worker, and the way in for the calls and messages that are meant for them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
@@ -18,7 +18,7 @@ use baton_store::Store;
 use baton_submission::Plans;
 use parking_lot::Mutex;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     executor::Executor,
@@ -31,6 +31,8 @@ use crate::{
 
 /// Work for a run that has not begun is given up after this, as no `cancel` reaches it.
 const FORECAST_TIME: Duration = Duration::from_secs(2);
+/// An epoch that follows another is expected to reach its workers within this time.
+pub const SUCCESSION_TIME: Duration = Duration::from_secs(3);
 /// How much is written to find out whether the disk takes spilled rows.
 const TRIAL_BYTES: usize = 1 << 20;
 
@@ -55,6 +57,8 @@ pub struct Executors {
     pub(crate) running: Mutex<BTreeMap<Fence, Arc<Executor>>>,
     /// The epochs that this worker is still planning.
     pub(crate) planning: Mutex<BTreeSet<Fence>>,
+    /// The ids of the runs whose epochs it has lately left, and when.
+    left: Mutex<VecDeque<(Instant, String)>>,
     /// The ids that [`Executors::next_orphan`] has yet to give.
     pub(crate) orphans: Shared<BTreeSet<String>>,
 }
@@ -74,6 +78,7 @@ impl Executors {
             (fleet.host.clone(), Arc::new(memory), Default::default());
         Arc::new(Self {
             planning: Mutex::default(),
+            left: Mutex::default(),
             memory,
             traces,
             sorted_sink_rows,
@@ -112,6 +117,17 @@ impl Executors {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.running.lock().len()
+    }
+
+    /// The ids of the runs that it has left within [`SUCCESSION_TIME`]. Their next epochs may count on its rows.
+    pub fn lately_left(&self) -> BTreeSet<String> {
+        self.left.lock().iter().filter(|(at, _)| at.elapsed() < SUCCESSION_TIME).map(|(_, id)| id.clone()).collect()
+    }
+
+    pub(crate) fn note_left(&self, id: &str) {
+        let mut left = self.left.lock();
+        while left.pop_front_if(|(at, _)| at.elapsed() >= SUCCESSION_TIME).is_some() {}
+        left.push_back((Instant::now(), id.into()));
     }
 
     /// Whether the worker is about to be in one more.

@@ -35,7 +35,7 @@ mod neighbours;
 
 pub use crate::{
     executor::{Executor, Feedback, LoopLedger, USUAL_STAY, evaluate_until},
-    executors::Executors,
+    executors::{Executors, SUCCESSION_TIME},
     isolation::{CrashScope, Permit},
     memory::{CacheBudgets, CacheMetrics, Extent, Key, Memory, SplitKey, is_resumable, is_split_wise},
     message::{

@@ -54,7 +54,7 @@ struct Known {
     /// Where the next epoch is to be.
     target: Option<Target>,
     keepers: Arc<Keepers>,
-    /// Whether the present epoch is a target that no standby has prepared.
+    /// Whether the present epoch was begun for its shares' sake, and no standby has prepared them.
     evens_out: bool,
     speeds: Speeds,
     moves_for_speed: u32,
@@ -70,6 +70,8 @@ pub(crate) struct Target {
     pub workers: Vec<String>,
     pub layout: Layout,
     is_prepared: bool,
+    /// See [`Recovery::evens_out`](crate::splits::Recovery::evens_out).
+    evens_out: bool,
 }
 
 impl Course {
@@ -80,7 +82,7 @@ impl Course {
     /// An epoch has been claimed, for the target if there was one.
     pub fn note_claim(&self) {
         let known = &mut *self.0.lock();
-        known.evens_out = known.target.take().is_some_and(|target| !target.is_prepared);
+        known.evens_out = known.target.take().is_some_and(|target| target.evens_out);
     }
 
     /// See [`Recovery`](crate::splits::Recovery).
@@ -247,7 +249,9 @@ impl Steering<'_> {
 
     fn aim_at(&self, Candidate { record, .. }: &Candidate, prepared: Option<Keepers>) {
         let (known, is_prepared) = (&mut *self.course.0.lock(), prepared.is_some());
-        known.target = Some(Target { workers: record.workers.clone(), layout: record.layout.clone(), is_prepared });
+        let evens_out = !is_prepared && self.loop_end.leavers.peek(|leavers| leavers.is_empty());
+        known.target =
+            Some(Target { workers: record.workers.clone(), layout: record.layout.clone(), is_prepared, evens_out });
         prepared.into_iter().for_each(|keepers| known.keepers = Arc::new(keepers));
     }
 

@@ -329,6 +329,9 @@ impl Executor {
         self.sandboxes.cancel();
         self.read_retries.end();
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
+        if was_in {
+            self.executors.note_left(&self.start.run.id);
+        }
         if self.start.is_standby {
             return;
         }
