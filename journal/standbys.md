@@ -22,4 +22,3 @@ One pure function (`target/policy.rs`) decides for a stop, a drain, a return, ne
 | Leavers are members of the standby, without a share | Every worker of an epoch must own a shard, and a scattered table is named by its group. So a donor serves rows by their cache key from the running epoch, and a coordinator that leaves first hands the run over. |
 | The standby becomes the epoch | Its fence would enter the record, and carried tables would need restoring in the middle of an epoch. |
 
-RESULTS

@@ -219,7 +219,8 @@ pub(crate) async fn coordinate(
 
         let (crash_scope, began) = (CrashScope::of_epoch(&record, &crashes), Instant::now());
         let coordinating = epoch::run(&lease, &submission, &gathered, &blocklist, &course, crash_scope, lack_of_disks);
-        let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), coordinating).await else {
+        let Outcome::RetryableFailure(reporter, cause) = attribute_future(record.tag(), Box::pin(coordinating)).await
+        else {
             service.readings.archive(id);
             return Ok(());
         };

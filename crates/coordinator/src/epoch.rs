@@ -90,7 +90,7 @@ pub(crate) async fn run(
     let heartbeats = start::heartbeats(lease, (worker_group, lease.fence), || coordinating.loop_end.has_begun());
     let outcome = tokio::select! {
         biased;
-        Err(outcome) = coordinating.work(blocklist, course) => outcome,
+        Err(outcome) = Box::pin(coordinating.work(blocklist, course)) => outcome,
         (reporter, retryable_failure) = coordinating.loop_end.retryable_failure() => Outcome::RetryableFailure(reporter, retryable_failure),
         retryable_failure = heartbeats => Outcome::RetryableFailure(rank, retryable_failure),
         never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},

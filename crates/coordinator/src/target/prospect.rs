@@ -11,7 +11,7 @@ use super::{
     policy::Prospect,
     shares::{Deal, Rows, Share},
 };
-use crate::sharding;
+use crate::{sharding, worker_group::names};
 
 /// About how fast one worker gives its rows to others.
 const COPY_BYTES_PER_SECOND: f64 = 500e6;
@@ -37,6 +37,7 @@ impl<'a> Steering<'a> {
         let (service, course, before) = (&lease.service, self.course.0.lock(), lease.record());
         let speeds_of = |group: &[Member]| Vec::from_iter(group.iter().map(|member| course.speeds.of(&member.name)));
         let (mut record, speeds) = (before.clone(), speeds_of(worker_group));
+        replace_leavers(&mut record.layout.homes, &before.workers, &names(worker_group));
         sharding::regroup(service, &mut record, submission, (worker_group, None));
         record.layout.weigh(&record.workers, &speeds);
         let start = self.setting.describe(&record, worker_group);
@@ -77,4 +78,24 @@ impl<'a> Steering<'a> {
         let prospect = Prospect { workers, failures, relief, lasted, cost, may_stand_by };
         Candidate { record, start, rows, deal, prospect }
     }
+}
+
+/// Gives each worker that joins the home of one that leaves, even if it had another. Then no third worker's shards change.
+fn replace_leavers(homes: &mut [String], before: &[String], after: &[String]) {
+    let leavers = before.iter().filter(|name| after.binary_search(name).is_err());
+    for (leaver, joiner) in leavers.zip(after.iter().filter(|name| before.binary_search(name).is_err())) {
+        for home in homes.iter_mut().filter(|home| [leaver, joiner].contains(&&**home)) {
+            *home = if home == leaver { joiner } else { leaver }.clone();
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_returns_takes_the_shards_of_the_next_to_leave() {
+    let names = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
+    let mut homes = names("abcd");
+    replace_leavers(&mut homes, &names("bcd"), &names("acd"));
+    assert_eq!(homes, names("bacd"));
+    replace_leavers(&mut homes, &names("acd"), &names("adx"));
+    assert_eq!(homes, names("baxd"));
 }
