@@ -9,8 +9,12 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
 use baton_plan::{EdgeId, StageId};
 
 use crate::{
-    Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, Spill, coalesce::Coalescer, key_cache::Entries,
-    layers::Layers, punctuation,
+    Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, Spill,
+    coalesce::Coalescer,
+    fused::{Fusion, FusionSpec, Matches},
+    key_cache::Entries,
+    layers::Layers,
+    punctuation,
 };
 
 /// How often a lane calls its [`Supervisor`].
@@ -69,6 +73,11 @@ pub(crate) trait Operation: Send {
         unreachable!("only an aggregate has settled groups")
     }
 
+    /// Of a join that gives pairs and has no condition: the matches of these rows, if all have as many. It takes no rows.
+    fn matches(&mut self, _left: &Batch, _next: &mut Downstream) -> Result<Option<Matches>> {
+        Ok(None)
+    }
+
     /// About how much memory it will have needed by the time that it finishes, if that has no bound.
     fn held_bytes(&self) -> usize {
         0
@@ -104,6 +113,9 @@ pub(crate) struct Node {
     pub position: usize,
     pub origin: Arc<str>,
     pub readers: Readers,
+    pub spec: Arc<FusionSpec>,
+    /// The region that begins with it. Its rows go there first.
+    pub fusion: Option<Box<Fusion>>,
     /// Whether [`Operation::finish`] has been called.
     pub has_ended: bool,
 }
@@ -353,6 +365,8 @@ impl Ledger<'_> {
     }
 }
 
+type Work<'a> = dyn FnMut(&mut dyn Operation, &mut Downstream) -> Result<()> + 'a;
+
 /// An operator's view of its lane: the version, and where its rows go.
 pub(crate) struct Downstream<'a, 'lane> {
     pub iteration: &'lane Iteration,
@@ -388,12 +402,55 @@ impl Downstream<'_, '_> {
             }
             offset += slice.rows();
             self.reserve_for_row(&slice)?;
-            for reader in 0..self.readers.nodes.len() {
-                self.ledger.stats[self.readers.nodes[reader].position].rows_in += slice.rows() as u64;
-                self.run(reader, |operation, next| operation.push(slice.clone(), next))?;
-            }
+            (0..self.readers.nodes.len()).try_for_each(|reader| self.give(reader, &slice))?;
         }
         Ok(())
+    }
+
+    pub fn reader(&self, reader: usize) -> &Node {
+        &self.readers.nodes[reader]
+    }
+
+    /// Gives rows to one reader.
+    pub fn give(&mut self, reader: usize, batch: &Batch) -> Result<()> {
+        self.count(self.readers.nodes[reader].position, [batch.rows(), 0]);
+        let fused = self.with_fusion(reader, |fusion, next| fusion.push(batch.clone(), reader, next));
+        fused.unwrap_or_else(|| self.push_unfused(reader, batch.clone()))
+    }
+
+    /// Gives rows to a reader's own operator.
+    pub fn push_unfused(&mut self, reader: usize, batch: Batch) -> Result<()> {
+        let spec = &self.readers.nodes[reader].spec;
+        let spec = spec.arguments.is_some().then(|| spec.clone());
+        self.run(reader, |operation, next| match spec.as_ref().and_then(|spec| spec.arguments.as_ref()) {
+            Some((_, values)) => values.each_piece(&batch, next.iteration, |_, values| operation.push(values, next)),
+            None => operation.push(batch, next),
+        })
+    }
+
+    fn with_fusion(
+        &mut self,
+        reader: usize,
+        work: impl FnOnce(&mut Fusion, &mut Self) -> Result<()>,
+    ) -> Option<Result<()>> {
+        let mut fusion = self.readers.nodes[reader].fusion.take()?;
+        let outcome = work(&mut fusion, self);
+        self.readers.nodes[reader].fusion = Some(fusion);
+        Some(outcome)
+    }
+
+    /// Calls `work` for a reader, or a reader of that, and so on.
+    pub fn visit(&mut self, path: &[usize], work: &mut Work) -> Result<()> {
+        match *path {
+            [reader] => self.run(reader, work),
+            _ => self.run(path[0], |_, next| next.visit(&path[1..], work)),
+        }
+    }
+
+    /// Counts rows into and out of the operator at this position.
+    pub fn count(&mut self, position: usize, [rows_in, rows_out]: [usize; 2]) {
+        self.ledger.stats[position].rows_in += rows_in as u64;
+        self.ledger.stats[position].rows_out += rows_out as u64;
     }
 
     /// Fails if the worker has no room for so much more than the lane was last known to hold.
@@ -485,6 +542,7 @@ impl Downstream<'_, '_> {
         }
         self.position.inspect(|&position| self.ledger.charge(position));
         (0..self.readers.nodes.len()).try_for_each(|reader| {
+            self.with_fusion(reader, |fusion, next| fusion.punctuate(reader, next)).transpose()?;
             let holds_nothing = self.run(reader, |operation, next| operation.punctuate(next))?;
             if holds_nothing { self.run(reader, |_, next| next.punctuate_readers()) } else { Ok(()) }
         })
@@ -498,6 +556,7 @@ impl Downstream<'_, '_> {
         }
         (0..self.readers.nodes.len()).try_fold(true, |have_finished, reader| {
             if !std::mem::replace(&mut self.readers.nodes[reader].has_ended, true) {
+                self.with_fusion(reader, |fusion, next| fusion.finish(reader, next)).transpose()?;
                 self.run(reader, |operation, next| operation.finish(next))?;
             }
             let has_finished =

@@ -16,6 +16,7 @@ pub mod carried;
 mod cluster;
 mod coalesce;
 mod fixed;
+mod fused;
 mod join;
 mod key_cache;
 mod keys;

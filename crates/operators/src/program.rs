@@ -10,6 +10,7 @@ use crate::{
     aggregate::{self, AggregateSpec, FixedAggregate, NumberedSpec, Phase},
     cluster,
     coalesce::{Coalescer, Read, read_by, read_by_either, read_through},
+    fused::{Fusion, FusionSpec},
     join::{
         JoinSpec,
         fetch::{Fetch, FetchSpec},
@@ -52,6 +53,7 @@ struct CompiledPipe {
     /// Those that it or its readers send down.
     edges: Vec<EdgeId>,
     start: Starter,
+    spec: Arc<FusionSpec>,
     position: usize,
     origin: Arc<str>,
     skips_readers_at_last: bool,
@@ -208,6 +210,8 @@ fn edges_of(pipe: &Pipe, readers: &CompiledReaders) -> Vec<EdgeId> {
 fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[EdgeId]) -> Readers {
     let node = |pipe: &CompiledPipe| Node {
         operation: (pipe.start)(tables),
+        spec: pipe.spec.clone(),
+        fusion: Fusion::new(&pipe.spec),
         has_ended: false,
         position: pipe.position,
         origin: pipe.origin.clone(),
@@ -245,14 +249,18 @@ impl Compiler<'_> {
             baton_sandbox::Supervisor::checkpoint();
             let position = self.operators;
             self.operators += 1;
-            let start = self.operator(pipe);
+            let arguments = FusionSpec::arguments(pipe, self.kernels);
+            let start = self.operator(pipe, arguments.as_ref().map_or(&pipe.operator, |(_, reading)| reading));
             let (readers, later) = self.readers(
                 &pipe.readers,
                 gives_few_at_a_time(&pipe.operator) || (may_be_sparse && reuse_hits),
                 are_scored || applies_rules(pipe),
             );
-            read = read_by_either(read.take(), read_through(pipe, later));
+            let own = read_through(pipe, later.clone());
+            read = read_by_either(read.take(), own.clone());
+            let specs = Vec::from_iter(readers.pipes.iter().map(|reader| &*reader.spec));
             CompiledPipe {
+                spec: Arc::new(FusionSpec::new(pipe, arguments, [own, later], &specs, self.kernels)),
                 edges: edges_of(pipe, &readers),
                 position,
                 start,
@@ -269,7 +277,8 @@ impl Compiler<'_> {
         (CompiledReaders { pipes: compiled, coalesces, has_fixed_keys }, read)
     }
 
-    fn operator(&mut self, pipe: &Pipe) -> Starter {
+    /// `operator` is the pipe's, or an aggregate that reads its [arguments](FusionSpec::arguments).
+    fn operator(&mut self, pipe: &Pipe, operator: &Operator) -> Starter {
         let (kernels, plan) = (self.kernels, self.plan);
         let has_fixed_keys = pipe.reuse.has_fixed_keys && kernels == Kernels::Fast;
         let aggregate = |aggregation, phase| -> Starter {
@@ -279,7 +288,7 @@ impl Compiler<'_> {
             }
             Box::new(move |_| aggregate::start(spec.clone()))
         };
-        match &pipe.operator {
+        match operator {
             Operator::Project(values) => starter(Project::evaluator(values, kernels), Project),
             Operator::Filter(condition) => {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)

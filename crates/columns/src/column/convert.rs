@@ -131,7 +131,7 @@ pub(crate) fn to_stored_arrow(column: &Column) -> ArrayRef {
 }
 
 /// The integer that a constant of an integer type is.
-pub(crate) fn constant_int(value: &ScalarValue) -> Option<i64> {
+pub fn constant_int(value: &ScalarValue) -> Option<i64> {
     use ScalarValue::*;
     match *value {
         Int8(value) => value.map(i64::from),

@@ -39,8 +39,8 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
     datatypes::DataType,
 };
-pub use convert::is_stored_as_ints;
-pub(crate) use convert::{constant_int, int_scalar, to_stored_arrow};
+pub use convert::{constant_int, is_stored_as_ints};
+pub(crate) use convert::{int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use fixed::Lineage;
@@ -51,7 +51,7 @@ pub use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;
 pub(crate) use serial::Serial;
-pub use tiles::{TILE_ROWS, condense_runs, each_tile};
+pub use tiles::{TILE_ROWS, condense_runs, each_tile, runs_within};
 pub use values::Values;
 pub(crate) use weak::WeakColumn;
 

@@ -11,9 +11,7 @@ use datafusion_common::ScalarValue;
 use hashbrown::HashMap;
 
 use super::{Column, Inner, Ints, Selection, Stored, Values, formula::Step, operand::Operand};
-use crate::simd::{
-    Condensed, Condenser, Cursor, Divisor, Instruction, Kernel, Machine, Op, SMALL_TABLE_ROWS, STRIP_ROWS,
-};
+use crate::simd::{Cursor, Divisor, Instruction, Kernel, Machine, Op, SMALL_TABLE_ROWS, STRIP_ROWS};
 
 /// A value that others may read later is kept if it took so many additions. Otherwise they compute it again.
 const LEAST_KEPT_EFFORT: usize = 10;
@@ -286,12 +284,8 @@ impl<'a> Program<'a> {
     ///
     /// # Safety
     ///
-    /// The buffers that were given to [`Self::written`] are still there, and there is a condenser for each [`Op::Sum`].
-    pub unsafe fn run(
-        mut self,
-        (condensers, condensed): (&mut [Condenser], Condensed),
-        (tile_rows, mut after_tile): (usize, impl FnMut(Range<usize>)),
-    ) {
+    /// The buffers that were given to [`Self::written`] are still there.
+    pub unsafe fn run(mut self, tile_rows: usize, mut after_tile: impl FnMut(Range<usize>)) {
         let mut spares = Box::<[_]>::new_uninit_slice(self.operands.len());
         let spares: *mut MaybeUninit<_> = spares.as_mut_ptr();
         let (mut cursors, mut ends) = (vec![Cursor::constant(&0.0); self.operands.len()], vec![0; self.operands.len()]);
@@ -309,7 +303,7 @@ impl<'a> Program<'a> {
                 }
                 let (code, cursors, kernels, divisors) = (&self.code, &cursors, &self.kernels, &mut self.divisors);
                 // SAFETY: each cursor serves up to `end`, and each instruction has operands of the kinds that it takes.
-                unsafe { Machine { code, cursors, kernels, divisors, condensers, condensed }.run(row..end) };
+                unsafe { Machine { code, cursors, kernels, divisors }.run(row..end) };
                 row = end;
             }
             after_tile(first..last);

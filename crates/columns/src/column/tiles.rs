@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
 
 use super::{Column, program::Program};
-use crate::simd::{Condenser, Op, STRIP_ROWS};
+use crate::simd::{Op, RunSum, STRIP_ROWS};
 
 /// The most rows of a **tile**, which are so few that they stay in the nearest cache.
 pub const TILE_ROWS: usize = 1024;
@@ -19,27 +19,39 @@ pub fn each_tile(columns: &[&Column], mut read: impl FnMut(Range<usize>, &[Vec<f
         tiles.iter_mut().for_each(|tile| unsafe { tile.set_len(rows.len()) });
         read(rows, &tiles);
     };
-    // SAFETY: the tiles are there, and there is no sum.
-    unsafe { program.run((&mut [], &mut |_, _, _| {}), (tile_rows, after_tile)) };
+    // SAFETY: the tiles are there.
+    unsafe { program.run(tile_rows, after_tile) };
 }
 
 /// Condenses each run of each column into a few floats that have exactly the same sum. It calls `take` with the position
 /// of the column, that of the run, and each such float. `starts` has where each run starts, and then the number of rows.
 pub fn condense_runs(columns: &[&Column], starts: &[u32], mut take: impl FnMut(usize, usize, f64)) {
-    let (mut program, values) = Program::new(columns, false);
     // A `sum` and an `avg` often have the same terms.
-    let mut order = Vec::from_iter(0..columns.len());
-    order.sort_by_key(|&at| values[at]);
-    let alike = Vec::from_iter(order.chunk_by(|&one, &other| values[one] == values[other]));
-    for (positions, sum) in alike.iter().zip(0..) {
-        positions.iter().for_each(|&at| program.load(values[at]));
-        program.emit(Op::Sum, 0, sum);
-    }
-    let mut condensers = Vec::from_iter((0..alike.len()).map(|sum| Condenser::new(sum, starts)));
-    let mut take = |sum: usize, run, term| alike[sum].iter().for_each(|&at| take(at, run, term));
-    // SAFETY: each sum has a condenser.
-    unsafe { program.run((&mut condensers, &mut take), (usize::MAX, drop)) };
-    condensers.iter_mut().for_each(|condenser| condenser.finish(&mut take));
+    let firsts = Vec::from_iter(columns.iter().map(|own| columns.iter().position(|other| other.ptr_eq(own))));
+    let distinct = Vec::from_iter((0..columns.len()).filter(|&at| firsts[at] == Some(at)));
+    let (mut sums, mut out) = (vec![RunSum::default(); distinct.len()], Vec::new());
+    each_tile(&Vec::from_iter(distinct.iter().map(|&at| columns[at])), |rows, tiles| {
+        for (run, own, ends) in runs_within(starts, &rows) {
+            for ((sum, tile), &first) in sums.iter_mut().zip(tiles).zip(&distinct) {
+                sum.add(&tile[own.clone()], &mut out);
+                if ends {
+                    sum.finish(&mut out);
+                }
+                for term in out.drain(..) {
+                    (first..columns.len()).filter(|&at| firsts[at] == Some(first)).for_each(|at| take(at, run, term));
+                }
+            }
+        }
+    });
+}
+
+/// The runs that have some of a tile's `rows`: the position of each, its part of the tile, and whether it ends there.
+pub fn runs_within(starts: &[u32], rows: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>, bool)> {
+    let first = starts.partition_point(|&start| start as usize <= rows.start) - 1;
+    let runs = starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize).enumerate().skip(first);
+    runs.take_while(|(_, run)| run.start < rows.end).map(|(position, run)| {
+        (position, run.start.max(rows.start) - rows.start..run.end.min(rows.end) - rows.start, run.end <= rows.end)
+    })
 }
 
 /// The bits of [`Op::Greater`] or [`Op::Equal`] for all slots.
@@ -50,7 +62,7 @@ pub(crate) fn compare(op: Op, left: &Column, right: &Column) -> BooleanBuffer {
     program.apply(op, values[0], values[1], bits);
     // SAFETY: the words are there, and the program writes one for each strip.
     unsafe {
-        program.run((&mut [], &mut |_, _, _| {}), (usize::MAX, drop));
+        program.run(usize::MAX, drop);
         words.set_len(left.rows().div_ceil(STRIP_ROWS));
     }
     BooleanBuffer::new(Buffer::from_vec(words), 0, left.rows())
@@ -62,7 +74,7 @@ pub(super) fn collect(columns: &[&Column]) -> Vec<ScalarBuffer<f64>> {
     let (program, mut buffers) = storing(columns, rows, true);
     // SAFETY: the buffers are there, and the program stores each row.
     unsafe {
-        program.run((&mut [], &mut |_, _, _| {}), (usize::MAX, drop));
+        program.run(usize::MAX, drop);
         buffers.iter_mut().for_each(|buffer| buffer.set_len(rows));
     }
     buffers.into_iter().map(ScalarBuffer::from).collect()

@@ -10,11 +10,11 @@ use baton_expr::RangeBuckets;
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::{both_valid, operand::Operand};
+use super::both_valid;
 use crate::{
     Column, Ints,
     column::{Step, constant_int},
-    simd::{self, Op},
+    simd::{self, Op, Side},
 };
 
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column) -> Option<Column> {
@@ -60,7 +60,6 @@ pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Col
     Some(Column::from_ints(DataType::Int32, range_buckets.narrowed(), column.nulls().cloned()))
 }
 
-#[expect(clippy::redundant_closure, reason = "only a closure can be marked to be inlined into the vectorised loop")]
 pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     match (name, arguments) {
         ("abs", [x]) => apply(Op::Abs, x),
@@ -80,16 +79,11 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
         ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => apply(Op::Root, x),
         ("exp", [x]) => apply(Op::Exp, x),
         ("ln", [x]) => apply(Op::Ln, x),
-        ("log2", [x]) => map(
-            x,
-            #[inline(always)]
-            |x| simd::log2(x),
-        ),
-        ("log" | "log10", [x]) => map(
-            x,
-            #[inline(always)]
-            |x| simd::log10(x),
-        ),
+        ("log2" | "log" | "log10" | "tanh", [x]) => {
+            let kernel = simd::slice_kernel(name)?;
+            let step = Step::Call(Arc::new(move |values| kernel(values, &[])));
+            Some(Column::formula(step, &[floats(x)?], x.nulls().cloned()))
+        }
         ("log", [base, x]) if let Some(&ScalarValue::Float64(Some(base))) = base.as_constant() => {
             let unit = Column::constant(simd::log10(base).into(), x.rows());
             zip(Op::Divide, &function("log10", std::slice::from_ref(x))?, &unit)
@@ -101,12 +95,11 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
 }
 
 fn power(bases: &Column, exponents: &Column) -> Option<Column> {
-    let (x, y, rows) = (Operand::float(bases)?, Operand::float(exponents)?, bases.rows());
-    let power = |row| {
-        let (x, y) = (x.side().at(row), y.side().at(row));
-        if x == 0.0 && y < 0.0 { None } else { Some(simd::power(x, y)) }
-    };
-    Some(Column::from_floats((0..rows).map(power).collect::<Option<Vec<_>>>()?, both_valid(bases, exponents)))
+    let (x, y) = (bases.floats()?, exponents.floats()?);
+    let poles = simd::zip_bits(Side::Slots(x), Side::Slots(y), x.len(), |x, y| (x == 0.0) & (y < 0.0));
+    let mut powers = (!poles.has_true()).then(|| x.to_vec())?;
+    simd::slice_kernel("power")?(&mut powers, y);
+    Some(Column::from_floats(powers, both_valid(bases, exponents)))
 }
 
 pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<Column> {

@@ -78,16 +78,6 @@ impl<'a> IntOperand<'a> {
     }
 }
 
-impl Operand<f64> {
-    pub fn float(column: &Column) -> Option<Self> {
-        match column.as_constant() {
-            Some(ScalarValue::Float64(value)) => Some(Self::Constant(value.unwrap_or_default())),
-            _ if column.data_type() == &DataType::Float64 => column.floats().cloned().map(Self::Slots),
-            _ => None,
-        }
-    }
-}
-
 impl<T: ArrowNativeType> Operand<T> {
     pub fn side(&self) -> Side<'_, T> {
         match self {

@@ -75,7 +75,7 @@ fn unary(name: &str) -> Option<fn(f64) -> f64> {
         "atan" => libm::atan,
         "sinh" => libm::sinh,
         "cosh" => libm::cosh,
-        "tanh" => libm::tanh,
+        "tanh" => simd::tanh,
         "asinh" => libm::asinh,
         "acosh" => libm::acosh,
         "atanh" => libm::atanh,

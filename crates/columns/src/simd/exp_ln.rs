@@ -11,8 +11,8 @@ use super::{
 const SIGN: u64 = 1 << 63;
 
 /// ln 2 in two parts. The first has 32 bits, so its product with an exponent is exact.
-const LN_2_HIGH: f64 = f64::from_bits(std::f64::consts::LN_2.to_bits() & !0x1f_ffff);
-const LN_2_LOW: f64 = 1.908_214_929_270_587_7e-10;
+pub(super) const LN_2_HIGH: f64 = f64::from_bits(std::f64::consts::LN_2.to_bits() & !0x1f_ffff);
+pub(super) const LN_2_LOW: f64 = 1.908_214_929_270_587_7e-10;
 
 /// The natural logarithms of 2 and of 10, inverted, and what rounding took from each.
 const LOG2_E: (f64, f64) = (std::f64::consts::LOG2_E, 2.035_527_374_093_103_3e-17);
@@ -30,23 +30,59 @@ pub(crate) fn ln(x: f64) -> f64 {
 
 #[inline(always)]
 pub(crate) fn log2(x: f64) -> f64 {
-    Floats([x]).log(LOG2_E).0[0]
+    Floats([x]).log2().0[0]
 }
 
 #[inline(always)]
 pub(crate) fn log10(x: f64) -> f64 {
-    Floats([x]).log(LOG10_E).0[0]
+    Floats([x]).log10().0[0]
 }
 
-/// The float that is nearest to `x` to the power of `y`. By way of the logarithm, `y` would multiply its error.
-pub(crate) fn power(x: f64, y: f64) -> f64 {
-    if y == 2.0 { x * x } else { pxfm::f_pow(x, y) }
+pub(crate) fn tanh(x: f64) -> f64 {
+    Floats([x]).tanh().0[0]
 }
 
 impl<R: Register, const N: usize> Floats<R, N> {
     #[inline(always)]
     pub fn exp(self) -> Self {
-        Self::exp_of_sum(self, Self::from(-0.0))
+        // Beyond these limits the result is zero or infinite anyway.
+        let are_usual = R::LANES > 1 && !self.abs().add_bits(SIGN - 700f64.to_bits()).has_any(SIGN);
+        let x = if are_usual { self } else { Self::from(720.0).min(Self::from(-760.0).max(self)) };
+        let (rounded, head, rest) = x.exp_in_parts();
+        if are_usual {
+            return (head + rest).add_to_exponents(rounded);
+        }
+        // The result is the same zero, but an underflow takes the processor very long.
+        x.choose::<LESS>(-750.0, 0.0, head + rest).scale(rounded - ROUNDER)
+    }
+
+    /// `(e^2x - 1) / (e^2x + 1)`. With 24 bits of the quotient its remainder is exact, and gives the rest.
+    #[inline(always)]
+    pub fn tanh(self) -> Self {
+        // Beyond these limits the result is the argument, or one.
+        const LEAST: f64 = 1e-9;
+        let (rounded, head, rest) = (self.abs().max(LEAST.into()).min(20.0.into()) * 2.0).exp_in_parts();
+        let scale = Self::from(1.0).add_to_exponents(rounded);
+        let (power, rest) = (head * scale, rest * scale);
+        let (less, less_low) = Self::ordered_sum(power, Self::from(-1.0));
+        let (more, more_low) = Self::ordered_sum(power, Self::from(1.0));
+        let (dividend, dividend_low) = Self::ordered_sum(less, less_low + rest);
+        let (divisor, divisor_low) = Self::ordered_sum(more, more_low + rest);
+        let inverse = Self::from(1.0) / divisor;
+        let (quotient, divisor_high) = ((dividend * inverse).leading_bits(), divisor.leading_bits());
+        let remainder = dividend.plus_exact_product(-quotient, divisor_high)
+            + (dividend_low - quotient * (divisor - divisor_high + divisor_low));
+        Self::from(LEAST).choose::<LESS>(self.abs(), (quotient + remainder * inverse) | (self & -0.0), self)
+    }
+
+    #[inline(always)]
+    pub fn log2(self) -> Self {
+        self.log(LOG2_E)
+    }
+
+    #[inline(always)]
+    pub fn log10(self) -> Self {
+        self.log(LOG10_E)
     }
 
     #[inline(always)]
@@ -60,24 +96,17 @@ impl<R: Register, const N: usize> Floats<R, N> {
         self.logarithm(high + low)
     }
 
+    /// Where this is `k ln 2 + r`: `k` plus [`ROUNDER`], and `e^r` in two floats.
     #[inline(always)]
-    fn exp_of_sum(x: Self, x_low: Self) -> Self {
-        // x = k ln 2 + r. Beyond these limits the result is zero or infinite anyway.
-        let are_usual = R::LANES > 1 && !x.abs().add_bits(SIGN - 700f64.to_bits()).has_any(SIGN);
-        let x = if are_usual { x } else { Self::from(720.0).min(Self::from(-760.0).max(x)) };
-        let rounded = x * std::f64::consts::LOG2_E + ROUNDER;
+    fn exp_in_parts(self) -> (Self, Self, Self) {
+        let rounded = self * std::f64::consts::LOG2_E + ROUNDER;
         let k = rounded - ROUNDER;
-        let (r, r_low) = Self::ordered_sum(x.plus_exact_product(k, -LN_2_HIGH), x_low + k * -LN_2_LOW);
+        let (r, r_low) = Self::ordered_sum(self.plus_exact_product(k, -LN_2_HIGH), k * -LN_2_LOW);
         let square = r * r;
         let tail = square * r * r.polynomial(&INVERSE_FACTORIALS);
         let (linear, linear_low) = Self::ordered_sum(Self::from(1.0), r);
         let (head, head_low) = Self::ordered_sum(linear, square * 0.5);
-        let mantissa = head + (tail + (linear_low + head_low + r_low * linear));
-        if are_usual {
-            return mantissa.add_to_exponents(rounded);
-        }
-        // The result is the same zero, but an underflow takes the processor very long.
-        x.choose::<LESS>(-750.0, 0.0, mantissa).scale(k)
+        (rounded, head, tail + (linear_low + head_low + r_low * linear))
     }
 
     /// The natural logarithm of a positive number, and what rounding took from it.
@@ -144,7 +173,7 @@ impl<R: Register, const N: usize> Floats<R, N> {
 
     /// A sum, and what rounding took from it. `large` is a multiple of the last bit of `small`, as any larger number is.
     #[inline(always)]
-    fn ordered_sum(large: Self, small: Self) -> (Self, Self) {
+    pub(super) fn ordered_sum(large: Self, small: Self) -> (Self, Self) {
         let sum = large + small;
         (sum, small - (sum - large))
     }
@@ -163,23 +192,26 @@ impl<R: Register, const N: usize> Floats<R, N> {
     }
 }
 
-/// 1/3!, 1/4!, ...
-const INVERSE_FACTORIALS: [f64; 12] = {
-    let (mut terms, mut factorial, mut at) = ([0.0; 12], 2.0, 0);
-    while at < terms.len() {
-        factorial *= (at + 3) as f64;
-        terms[at] = 1.0 / factorial;
-        at += 1;
+const INVERSE_FACTORIALS: [f64; 12] = inverse_factorials(3);
+const TWICE_ODD_INVERSES: [f64; 12] = twice_odd_inverses(3);
+
+/// `1/first!`, and so on.
+pub(super) const fn inverse_factorials(first: usize) -> [f64; 12] {
+    let (mut terms, mut factorial, mut number) = ([0.0; 12], 1.0, 1);
+    while number < first + terms.len() {
+        factorial *= number as f64;
+        terms[number.saturating_sub(first)] = 1.0 / factorial;
+        number += 1;
     }
     terms
-};
+}
 
-/// 2/3, 2/5, ...
-const TWICE_ODD_INVERSES: [f64; 12] = {
+/// `2/first`, `2/(first + 2)`, and so on.
+pub(super) const fn twice_odd_inverses(first: usize) -> [f64; 12] {
     let (mut terms, mut at) = ([0.0; 12], 0);
     while at < terms.len() {
-        terms[at] = 2.0 / (2 * at + 3) as f64;
+        terms[at] = 2.0 / (2 * at + first) as f64;
         at += 1;
     }
     terms
-};
+}

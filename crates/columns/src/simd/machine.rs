@@ -4,7 +4,6 @@
 //! from memory, and choosing the next instruction overlaps with the eight vector instructions of this one.
 
 use super::{
-    condense::{Condensed, Condenser},
     divide::Divisor,
     floats::{Floats, with_floats},
     prefetch,
@@ -71,8 +70,6 @@ pub(crate) enum Op {
     Greater,
     Less,
     Equal,
-    /// Gives `x` to the condenser with the number `b`.
-    Sum,
 }
 
 /// With the positions of its operands' cursors.
@@ -110,16 +107,14 @@ impl Cursor {
 }
 
 /// A program with all that it reads and writes.
-pub(crate) struct Machine<'a, 'b> {
+pub(crate) struct Machine<'a> {
     pub code: &'a [Instruction],
     pub cursors: &'a [Cursor],
     pub kernels: &'a [&'a Kernel],
     pub divisors: &'a mut [Divisor],
-    pub condensers: &'a mut [Condenser<'b>],
-    pub condensed: Condensed<'a>,
 }
 
-impl Machine<'_, '_> {
+impl Machine<'_> {
     /// Runs the code for these rows, which are whole strips.
     ///
     /// # Safety
@@ -137,7 +132,7 @@ impl Machine<'_, '_> {
 #[inline(always)]
 #[expect(unsafe_op_in_unsafe_fn, reason = "each use of a cursor rests on the promise to `Machine::run`")]
 unsafe fn run<R: Register, const N: usize>(machine: Machine, rows: std::ops::Range<usize>) {
-    let Machine { code, cursors, kernels, divisors, condensers, condensed } = machine;
+    let Machine { code, cursors, kernels, divisors } = machine;
     let strip_rows = Floats::<R, N>::ROWS;
     // A call may change any register, so the accumulator waits here.
     let mut parked = Floats::<R, N>::from(0.0);
@@ -233,36 +228,10 @@ unsafe fn run<R: Register, const N: usize>(machine: Machine, rows: std::ops::Ran
                 Op::Greater => b!(write with!(a = a, x.test::<NOT_AT_MOST>(a) & a.test::<EQUAL>(a))),
                 Op::Less => b!(write with!(a = a, a.test::<NOT_AT_MOST>(x) & x.test::<EQUAL>(x))),
                 Op::Equal => b!(write with!(a = a, x.test::<EQUAL>(a) | !(x.test::<EQUAL>(x) | a.test::<EQUAL>(a)))),
-                Op::Sum => {
-                    let condenser = condensers.get_unchecked_mut(b as usize);
-                    if !condenser.add_quickly(row, x) {
-                        x.store(parked);
-                        add_slowly(condenser, row, parked, condensed);
-                        x = Floats::load(parked);
-                    }
-                }
             }
         }
         row += strip_rows;
     }
-}
-
-/// # Safety
-///
-/// `terms` is an accumulator.
-#[cold]
-#[inline(never)]
-unsafe fn add_slowly(condenser: &mut Condenser, row: usize, terms: *mut u8, give: Condensed) {
-    #[inline(always)]
-    unsafe fn add<R: Register, const N: usize>(to: &mut Condenser, row: usize, terms: *mut u8, give: Condensed) {
-        // SAFETY: the caller's promise.
-        to.add(row, unsafe { Floats::<R, N>::load(std::hint::black_box(terms)) }, give)
-    }
-    vectorised(
-        #[inline(always)]
-        // SAFETY: the caller's promise.
-        |simd| unsafe { with_floats!(simd, add(condenser, row, terms, give)) },
-    )
 }
 
 /// [`Op::Exp`] or [`Op::Ln`], four registers at a time.

@@ -2,17 +2,19 @@
 
 mod bitwise;
 mod compress;
-mod condense;
 mod divide;
 mod exp_ln;
 mod flags;
 mod floats;
 mod gather;
+mod kernels;
 mod lookup;
 mod loops;
 mod machine;
 mod masks;
+mod power;
 mod register;
+mod run_sum;
 mod runs;
 #[cfg(target_arch = "x86_64")]
 mod shuffles;
@@ -22,17 +24,19 @@ use std::sync::OnceLock;
 
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
-pub(crate) use condense::{Condensed, Condenser};
 pub(crate) use divide::Divisor;
-pub(crate) use exp_ln::{exp, ln, log2, log10, power};
+pub(crate) use exp_ln::{exp, ln, log2, log10, tanh};
 pub use gather::gather;
 pub(crate) use gather::gather_bits;
+pub use kernels::{SliceKernel, slice_kernel};
 pub(crate) use lookup::{lookup, lookup_bytes, lookup_words};
 pub use loops::{extend, map, zip};
 pub(crate) use machine::{Cursor, Instruction, Kernel, Machine, Op, STRIP_ROWS};
 pub use masks::{Side, bits, blend, count_set, zip_bits};
 pub(crate) use masks::{Words, add_where, set_positions};
+pub(crate) use power::power;
 pub(crate) use register::SMALL_TABLE_ROWS;
+pub use run_sum::RunSum;
 pub use runs::{fill_runs, run_bounds, run_firsts, run_numbers};
 pub(crate) use width::{Width, with_width};
 
@@ -80,6 +84,11 @@ pub enum Level {
 }
 
 impl Level {
+    /// The one that this process uses.
+    pub fn in_use() -> Self {
+        level()
+    }
+
     /// Holds the whole process to this level, even if its processor has more. Call it before any kernel runs.
     pub fn use_at_most(self) {
         LEVEL.set(detect().min(self)).expect("the level is chosen once, before its first use");

@@ -117,14 +117,56 @@ fn every_way_to_read_formulas_gives_their_bits() {
 fn strips_of_usual_values_have_the_powers_and_logarithms_of_single_ones() {
     let mut random = StdRng::seed_from_u64(1);
     let edges = [699.0, 700.0, 709.0, 745.0, 1.0, 1e-17, f64::MIN_POSITIVE, 2.0 * f64::MIN_POSITIVE, f64::MAX];
-    for around in edges.into_iter().flat_map(|edge| [edge, -edge]) {
-        let values = Vec::from_iter((0..256).map(|_| around * random.random_range(0.999..1.001)));
+    for around in edges.into_iter().chain([1e-9, 0.2, 19.0]).flat_map(|edge| [edge, -edge]) {
+        let values = Vec::from_iter((0..259).map(|_| around * random.random_range(0.999..1.001)));
         for (op, single) in [(Op::Exp, simd::exp as fn(f64) -> f64), (Op::Ln, simd::ln)] {
             at_each_level(|| {
                 let all = Column::formula(Step::Apply(op), &[&Column::from_floats(values.clone(), None)], None);
                 assert_eq!(bits(all.floats().unwrap()), bits(&simd::map(&values, single)), "{op:?} of {around:e}");
             });
         }
+        let singles = [simd::exp, simd::ln, simd::log2, simd::log10, simd::tanh];
+        for (name, single) in ["exp", "ln", "log2", "log10", "tanh"].into_iter().zip(singles) {
+            at_each_level(|| {
+                let mut all = values.clone();
+                simd::slice_kernel(name).unwrap()(&mut all, &[]);
+                assert_eq!(bits(&all), bits(&simd::map(&values, single)), "{name} of {around:e}");
+            });
+        }
+    }
+}
+
+#[test]
+fn tanh_is_beside_the_librarys() {
+    let mut random = StdRng::seed_from_u64(1);
+    let usual = super::seeds(200_000).map(|_| random.random_range(-30.0..30.0) / 2f64.powi(random.random_range(0..40)));
+    for x in usual.chain(ODD) {
+        let (got, want) = (one_nan(simd::tanh(x)), one_nan(libm::tanh(x)));
+        assert!(got.to_bits().abs_diff(want.to_bits()) <= 2 && (got.abs() <= 1.0 || x.is_nan()), "{x:e}: {got:e}");
+    }
+}
+
+#[test]
+fn powers_in_vectors_have_the_bits_of_single_ones() {
+    for seed in super::seeds(1500) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut any = |kind: u64| match kind % 6 {
+            _ if random.random_bool(0.01) => *ODD.choose(random).unwrap(),
+            0 => random.random_range(-3.0..3.0),
+            1 => f64::from(random.random_range(-20..20)),
+            2 => 1.0 + random.random_range(-1.0..1.0) / 2f64.powi(random.random_range(0..40)),
+            3 => random.random_range(-700.0..700.0f64).exp(),
+            4 => f64::from(random.random_range(-40_000..40_000)) / 8.0,
+            _ => random.random_range(0.0..1e6),
+        };
+        let [bases, exponents] = [seed, seed / 6].map(|kind| Vec::from_iter((0..1001).map(|_| any(kind))));
+        let want = bits(&Vec::from_iter(bases.iter().zip(&exponents).map(|(&x, &y)| simd::power(x, y))));
+        at_each_level(|| {
+            let mut got = bases.clone();
+            simd::slice_kernel("power").unwrap()(&mut got, &exponents);
+            let wrong = bits(&got).iter().zip(&want).position(|(got, want)| got != want);
+            assert_eq!(wrong.map(|row| (bases[row], exponents[row])), None);
+        });
     }
 }
 

@@ -15,6 +15,7 @@ use baton_functions::{Accumulator, FloatSums, Grouping, Signature};
 use baton_plan::AggregateCall;
 use baton_sandbox::check_memory;
 
+use super::Condensed;
 use crate::{
     Result,
     keys::{KeyTable, first_rows},
@@ -126,6 +127,20 @@ impl Call {
                 self.update_valid(&grouping.take(&valid), &take(arguments, &valid))
             }
         }
+    }
+
+    /// Takes condensed groups, which are these among its own. After that there are `groups` groups.
+    pub fn add_condensed(&mut self, ids: &[u32], groups: usize, condensed: &Condensed) -> Result<()> {
+        self.resize(groups, true);
+        for (&id, &rows) in ids.iter().zip(&condensed.counts) {
+            self.has_seen.iter_mut().for_each(|has_seen| has_seen[id as usize] |= rows > 0);
+            self.counts.iter_mut().for_each(|counts| counts[id as usize] += rows);
+        }
+        let grouping = Grouping::Ids(condensed.groups.iter().map(|&group| ids[group as usize]).collect());
+        condensed
+            .values
+            .as_ref()
+            .map_or(Ok(()), |values| self.accumulator.update(&grouping, std::slice::from_ref(values)))
     }
 
     fn update_valid(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {

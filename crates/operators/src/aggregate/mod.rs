@@ -18,7 +18,7 @@ use baton_functions::{Grouping, ordering::canonical};
 pub(crate) use self::{
     call::{Call, any_nulls},
     numbered::{FixedAggregate, NumberedSpec},
-    partial_groups::PartialGroups,
+    partial_groups::{Condensed, PartialGroups},
     spec::{AggregateSpec, Phase},
 };
 use self::{

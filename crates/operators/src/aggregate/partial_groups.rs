@@ -2,12 +2,22 @@
 
 use std::sync::Arc;
 
-use baton_columns::{Batch, Kernels};
+use baton_columns::{Batch, Column, Kernels};
 use baton_plan::Aggregation;
 use baton_sandbox::check_memory;
 
 use super::{call::Call, grouping::find_groups, radix_partitions::Groups};
 use crate::{Result, keys::KeyTable};
+
+/// What some groups' rows have come to, for one call.
+pub(crate) struct Condensed {
+    /// They have the same sum, least or greatest as the rows. `None` if there are none.
+    pub values: Option<Column>,
+    /// The group of each.
+    pub groups: Vec<u32>,
+    /// For each group, how many of its rows were not NULL.
+    pub counts: Vec<i64>,
+}
 
 pub(crate) struct PartialGroups {
     aggregation: Arc<Aggregation>,
@@ -38,6 +48,18 @@ impl PartialGroups {
             check_memory(0)?;
             call.update(&grouping, self.groups.len(), own)
         })
+    }
+
+    /// The partial groups of some condensed ones, which have these `keys`.
+    pub fn of_condensed(aggregation: &Arc<Aggregation>, keys: &Batch, calls: &[Condensed]) -> Result<Batch> {
+        let mut all = Self::new(aggregation);
+        let grouping = find_groups(&mut all.groups, keys.columns(), keys.rows(), Kernels::Fast)?;
+        let (ids, groups) = (grouping.ids(), all.groups.len());
+        all.calls
+            .iter_mut()
+            .zip(calls)
+            .try_for_each(|(call, condensed)| call.add_condensed(&ids, groups, condensed))?;
+        all.into_partials()
     }
 
     /// Takes what [`Self::into_partials`] has given.

@@ -11,6 +11,7 @@ pub(crate) mod fetch;
 mod fixed;
 mod index;
 mod layered;
+mod matches;
 mod packed;
 mod pairs;
 mod ranks;
@@ -435,6 +436,10 @@ impl Matcher {
 impl Operation for Join {
     fn bind(&self, iteration: &Iteration) -> Result<()> {
         self.spec.bind(iteration)
+    }
+
+    fn matches(&mut self, left: &Batch, next: &mut Downstream) -> Result<Option<crate::fused::Matches>> {
+        self.even_matches(left, next)
     }
 
     fn push(&mut self, left: Batch, next: &mut Downstream) -> Result<()> {

@@ -54,7 +54,8 @@ impl Operation for LayeredTopK {
     }
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
-        if self.has_met_layers { self.finish(next).map(|()| true) } else { Ok(false) }
+        let holds_nothing = self.first.is_none() && self.plain.pieces.is_empty();
+        if self.has_met_layers || holds_nothing { self.finish(next).map(|()| true) } else { Ok(false) }
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

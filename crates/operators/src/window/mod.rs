@@ -276,7 +276,7 @@ impl Operation for Window {
         }
         self.hold(None, next.iteration)?;
         let is_due = self.spec.is_streaming && (self.rows.is_worth_a_piece() || self.spilled.is_some());
-        if is_due { self.finish(next).map(|()| true) } else { Ok(false) }
+        if is_due { self.finish(next).map(|()| true) } else { Ok(self.spec.is_streaming && self.rows.is_empty()) }
     }
 
     fn finish(&mut self, next: &mut Downstream) -> Result<()> {

@@ -165,6 +165,10 @@ impl Operation for Numbered {
         self.others.get_or_insert_with(|| Aggregate::new(self.spec.plain.clone())).push(batch, next)
     }
 
+    fn merge(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
+        self.others.get_or_insert_with(|| Aggregate::new(self.spec.plain.clone())).merge(partials, next)
+    }
+
     /// The numbers, and the rows that wait for theirs, have memory reserved for them.
     fn held_bytes(&self) -> usize {
         let totals = if let Mode::Using(_, Some(totals)) = &self.mode { totals.held_bytes() } else { 0 };

@@ -1,0 +1,290 @@
+//! Aggregates whose groups are long runs of rows, or the copies of an unrolled join. No term is written out.
+//!
+//! Each run is condensed into a few values with the same sum, least or greatest. Those wait until their batch has passed
+//! all guards, and then until there are enough to be worth giving to the aggregate.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use baton_columns::{Batch, Column, Ints, Selection, runs_within, simd, simd::RunSum};
+use baton_functions::{
+    Decomposition,
+    ordering::{float_to_ordinal, ordinal_to_float},
+};
+use baton_plan::{AggregateCall, Aggregation};
+use baton_vector::{Output, Tiles};
+
+use super::{
+    Path,
+    recipe::{Bound, Slot, Step},
+    trace::{Cell, Field, Position, Tracer},
+};
+use crate::{
+    Result,
+    aggregate::{Condensed, PartialGroups},
+    lane::Downstream,
+};
+
+/// The values are given to their aggregate once there are so many.
+const MOST_WAITING: usize = 1 << 14;
+/// Each has a tile.
+const MOST_TERMS: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Floats,
+    /// The sum of a mask is minus its count.
+    Ints,
+    Least,
+    Greatest,
+}
+
+/// What is made of an output for each run. The runs are at this position in [`Bound::runs`].
+#[derive(Clone, Copy, PartialEq)]
+struct Term(Output, Kind, usize);
+
+/// All that a program adds up.
+#[derive(Default)]
+pub(super) struct SumsPlan {
+    terms: Vec<Term>,
+    aggregates: Vec<Planned>,
+}
+
+struct Planned {
+    path: Path,
+    aggregation: Arc<Aggregation>,
+    runs: usize,
+    /// Each key's column, and whether that is a table with a row for each copy.
+    keys: Vec<(Slot, bool)>,
+    /// For each copy and call: the term of its values if it reads them, and that of its count if some may be NULL.
+    calls: Vec<Vec<[Option<usize>; 2]>>,
+}
+
+impl SumsPlan {
+    pub fn is_empty(&self) -> bool {
+        self.aggregates.is_empty()
+    }
+
+    fn term(&mut self, term: Term) -> usize {
+        self.terms
+            .iter()
+            .position(|other| *other == term)
+            .unwrap_or_else(|| (self.terms.push(term), self.terms.len() - 1).1)
+    }
+}
+
+/// `Some(None)` for a count.
+fn kind_of(call: &AggregateCall) -> Option<Option<Kind>> {
+    let of = call.arguments.first().map(|argument| &argument.data_type);
+    let is_summed =
+        |of: &DataType| (of.is_integer() && *of != DataType::UInt64) || matches!(of, DataType::Decimal128(_, 0..=15));
+    Some(Some(match call.function.decomposition().filter(|_| !call.distinct && call.arguments.len() <= 1)? {
+        Decomposition::Count => return Some(None),
+        _ if *of? != DataType::Float64 && !is_summed(of?) => return None,
+        Decomposition::Sum | Decomposition::Mean if *of? == DataType::Float64 => Kind::Floats,
+        Decomposition::Sum | Decomposition::Mean => Kind::Ints,
+        Decomposition::Least => Kind::Least,
+        Decomposition::Greatest => Kind::Greatest,
+    }))
+}
+
+impl<'a> Tracer<'a, '_, '_, '_> {
+    /// Has the program do the aggregate at `path`, if it can.
+    pub(super) fn add_up(&mut self, path: &Path, aggregation: &Aggregation, copies: &[Vec<Field<'a>>]) -> Option<()> {
+        let kinds = aggregation.calls.iter().map(kind_of).collect::<Option<Vec<_>>>()?;
+        (!kinds.is_empty() && self.sums.terms.len() + kinds.len() * copies.len() <= MOST_TERMS).then_some(())?;
+        let key = |at: usize| match copies[0][at].cell {
+            Cell::Slot(slot) => copies.iter().all(|copy| copy[at].cell == Cell::Slot(slot)).then_some((slot, false)),
+            Cell::Entry(table, _) => {
+                let is_own =
+                    |(row, copy): (usize, &Vec<Field>)| copy[at].cell == Cell::Entry(table, Position::Row(row));
+                copies.iter().enumerate().all(is_own).then_some((table, true))
+            }
+            _ => None,
+        };
+        let keys = aggregation.keys.iter().map(|value| key(value.as_column()?)).collect::<Option<Vec<_>>>()?;
+        let runs = self.bound.runs.len();
+        (self.step(Step::Runs(keys.iter().filter(|key| !key.1).map(|key| key.0).collect())) == 1).then_some(())?;
+
+        let (live, mut numbers) = (self.builder.mask(true), Vec::new());
+        for (copy, call) in copies.iter().flat_map(|copy| aggregation.calls.iter().map(move |call| (copy, call))) {
+            numbers.push(if let [argument] = &call.arguments[..] {
+                Some(self.lower(argument, copy, live)?)
+            } else {
+                None
+            });
+        }
+        let calls = numbers.into_iter().zip(kinds.iter().cycle()).map(|(number, kind)| {
+            let Some(number) = number else { return [None; 2] };
+            let values = kind.map(|kind| match kind {
+                Kind::Floats => (number.value & number.valid, kind),
+                Kind::Ints => (number.to_ints() & number.valid, kind),
+                Kind::Least => (number.valid.select(number.value, f64::NAN), kind),
+                Kind::Greatest => (number.valid.select(number.value, f64::NEG_INFINITY), kind),
+            });
+            let count = (!number.is_never_null()).then_some((number.valid, Kind::Ints));
+            [values, count].map(|term| term.map(|(value, kind)| self.sums.term(Term(value.to_tiles(), kind, runs))))
+        });
+        let calls = Vec::from_iter(calls).chunks(kinds.len()).map(<[_]>::to_vec).collect();
+        self.sums.aggregates.push(Planned {
+            path: path.clone(),
+            aggregation: aggregation.clone().into(),
+            runs,
+            keys,
+            calls,
+        });
+        Some(())
+    }
+}
+
+/// One term of one batch.
+#[derive(Default)]
+struct Total {
+    floats: RunSum,
+    /// The sum or the best of the present run so far.
+    partial: Option<i64>,
+    /// What the runs have come to. An integer is held as its bits.
+    values: Vec<f64>,
+    runs: Vec<u32>,
+}
+
+/// What waits for one aggregate. Each row of the keys is a group of its own.
+struct Waiting {
+    path: Path,
+    aggregation: Arc<Aggregation>,
+    keys: Vec<Batch>,
+    /// For each call: its values, their groups, and the count of each group.
+    calls: Vec<(Vec<f64>, Vec<u32>, Vec<i64>)>,
+}
+
+/// One lane's sums of one region.
+#[derive(Default)]
+pub(super) struct Sums {
+    totals: Vec<Total>,
+    waiting: Vec<Waiting>,
+}
+
+impl Sums {
+    pub fn begin(&mut self, plan: &SumsPlan) {
+        self.totals.resize_with(plan.terms.len(), Total::default);
+        self.totals.iter_mut().for_each(|total| (_, _) = (total.values.clear(), total.runs.clear()));
+    }
+
+    /// Forgets the batch that has begun.
+    pub fn abandon(&mut self) {
+        self.totals.clear();
+    }
+
+    pub fn add(&mut self, plan: &SumsPlan, bound: &Bound, tiles: &Tiles) {
+        let mut totals = &mut self.totals[..];
+        for terms in plan.terms.chunk_by(|one, other| one.2 == other.2) {
+            let totals = totals.split_off_mut(..terms.len()).expect("each term has a total");
+            for (run, rows, ends) in runs_within(&bound.runs[terms[0].2], &tiles.rows) {
+                for (total, &Term(output, kind, _)) in totals.iter_mut().zip(terms) {
+                    total.add(kind, &tiles.get(output)[rows.clone()], ends);
+                    total.runs.resize(total.values.len(), run as u32);
+                }
+            }
+        }
+    }
+
+    /// Keeps the batch that has begun.
+    pub fn commit(&mut self, plan: &SumsPlan, bound: &Bound, next: &mut Downstream) -> Result<()> {
+        for Planned { path, aggregation, runs, keys, calls } in &plan.aggregates {
+            let at = self.waiting.iter().position(|waiting| waiting.path == *path).unwrap_or_else(|| {
+                let (path, aggregation, calls) =
+                    (path.clone(), aggregation.clone(), vec![Default::default(); calls[0].len()]);
+                self.waiting.push(Waiting { path, aggregation, keys: Vec::new(), calls });
+                self.waiting.len() - 1
+            });
+            let (waiting, starts) = (&mut self.waiting[at], &bound.runs[*runs]);
+            let firsts = &starts[..starts.len() - 1];
+            let key = |&(slot, is_table): &(Slot, bool)| {
+                let rows = (0..calls.len() as u32)
+                    .flat_map(|copy| firsts.iter().map(move |&row| if is_table { copy } else { row }));
+                bound.columns[slot].take(&Selection::new(rows.collect())).materialise()
+            };
+            waiting.keys.push(Batch::new(keys.iter().map(key).collect(), calls.len() * firsts.len()));
+            for copy in calls {
+                for (&[term, count], (values, groups, counts)) in copy.iter().zip(&mut waiting.calls) {
+                    let first = counts.len();
+                    match count {
+                        Some(count) => {
+                            counts.extend(self.totals[count].values.iter().map(|sum| -(sum.to_bits() as i64)))
+                        }
+                        None => counts.extend(starts.windows(2).map(|ends| i64::from(ends[1] - ends[0]))),
+                    }
+                    let own =
+                        term.iter().flat_map(|&term| self.totals[term].values.iter().zip(&self.totals[term].runs));
+                    for (&value, &run) in own.filter(|(_, run)| counts[first + **run as usize] > 0) {
+                        values.push(value);
+                        groups.push(first as u32 + run);
+                    }
+                }
+            }
+        }
+        let size = |waiting: &Waiting| waiting.calls.iter().map(|call| call.0.len() + call.2.len()).sum::<usize>();
+        if self.waiting.iter().map(size).sum::<usize>() > MOST_WAITING { self.flush(next) } else { Ok(()) }
+    }
+
+    /// Gives each aggregate what waits for it.
+    pub fn flush(&mut self, next: &mut Downstream) -> Result<()> {
+        for Waiting { path, aggregation, keys, calls } in std::mem::take(&mut self.waiting) {
+            let condensed = |((values, groups, counts), call): ((Vec<f64>, _, _), &AggregateCall)| {
+                let of = call.arguments.first().map_or(&DataType::Null, |argument| &argument.data_type);
+                let ints = |int: fn(f64) -> i64| Ints::new(Vec::from_iter(values.iter().copied().map(int)));
+                let values = kind_of(call).flatten().filter(|_| !values.is_empty()).map(|kind| match kind {
+                    Kind::Ints => Column::from_ints(DataType::Int64, ints(|bits| bits.to_bits() as i64), None),
+                    _ if *of == DataType::Float64 => Column::from_floats(values.clone(), None),
+                    _ => Column::from_ints(of.clone(), ints(|float| float as i64), None),
+                });
+                Condensed { values, groups, counts }
+            };
+            let calls = Vec::from_iter(calls.into_iter().zip(&aggregation.calls).map(condensed));
+            next.visit(&path, &mut |aggregate, next| {
+                aggregate.merge(PartialGroups::of_condensed(&aggregation, &Batch::concat(&keys), &calls)?, next)
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Total {
+    fn add(&mut self, kind: Kind, terms: &[f64], is_last: bool) {
+        let flip = -i64::from(kind == Kind::Greatest);
+        match kind {
+            Kind::Floats => {
+                self.floats.add(terms, &mut self.values);
+                return if is_last { self.floats.finish(&mut self.values) } else { Default::default() };
+            }
+            // The sum of a tile fits.
+            Kind::Ints => {
+                let own = fold(terms, 0, |sum, term| sum.wrapping_add(term.to_bits() as i64));
+                let all = own.checked_add(self.partial.unwrap_or(0));
+                self.values.extend(self.partial.filter(|_| all.is_none()).map(|sum| f64::from_bits(sum as u64)));
+                self.partial = all.or(Some(own));
+            }
+            Kind::Least | Kind::Greatest => {
+                let best = self.partial.unwrap_or(i64::MAX);
+                self.partial = Some(fold(terms, best, move |best, term| best.min(float_to_ordinal(term) ^ flip)));
+            }
+        }
+        let value =
+            |all: i64| if kind == Kind::Ints { f64::from_bits(all as u64) } else { ordinal_to_float(all ^ flip) };
+        self.values.extend(self.partial.take_if(|_| is_last).map(value));
+    }
+}
+
+#[inline(always)]
+fn fold(terms: &[f64], start: i64, step: impl Fn(i64, f64) -> i64) -> i64 {
+    simd::vectorised(
+        #[inline(always)]
+        move |_| {
+            let mut all = start;
+            for &term in terms {
+                all = step(all, term);
+            }
+            all
+        },
+    )
+}
