@@ -36,8 +36,16 @@ So it is 2.3 times the roofline, of which up to 2 is the core's other thread. Al
 | strips of 64 | 0.96; 0.88 | 1.15; 1.15 | no |
 | a second copy of the loops for an edge whose feature is new on its path | 0.91; 0.93 | 0.91; 0.87 | no: likewise, for twice the code |
 
+A whole `baton run` on two workers, as `bench/analyst.py` makes it, in processor seconds and in turns with the library on one thread. It explains 4,096 rows of 20 features, so its start
+is a large part. The build had only `models` fully optimized.
+
+| | Baton | the library | ratio (aim: 0.5) |
+| --- | --- | --- | --- |
+| LightGBM | 2.37; 2.29; 2.28 | 57.5; 57.0; 57.1 | 0.04 |
+| XGBoost | 1.93; 1.77; 1.69 | 27.2; 27.5; 26.6 | 0.06 to 0.07 |
+
 Functions that are generic in their columns are compiled with their caller. That is the crate `sql`, which is built for size, so `predict` never had this crate's level of optimization.
-It showed in a build with `sql` not optimized at all, where a million rows took 38 s. Both now take plain slices.
+It showed in a build with `sql` not optimized at all, where a million rows took 38 s. Both now take plain slices, and the same takes 5.3 to 6.2 s. What a release gains was not measured.
 
 ## Only for the rows that are kept
 
