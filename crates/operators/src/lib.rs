@@ -34,6 +34,7 @@ mod send;
 mod sink_order;
 mod skipping;
 mod spill;
+mod text_codes;
 mod top;
 mod unnest;
 mod waiting;
@@ -50,5 +51,6 @@ pub use send::Destinations;
 pub use sink_order::SinkOrder;
 pub use skipping::{Decision, Pass, PassLane, Remainder, SharedBoxes, Skipper};
 pub use spill::{Block, Spill};
+pub use text_codes::TextCodes;
 
 type Result<T, E = baton_plan::EvalError> = std::result::Result<T, E>;

@@ -35,6 +35,11 @@ impl SharedDictionary {
         Self { latest: Mutex::new(Some(Arc::default())), most_texts }
     }
 
+    /// How many it has, unless there have been too many.
+    pub fn texts(&self) -> Option<usize> {
+        Some(self.latest.lock().as_ref()?.ids.texts.len())
+    }
+
     /// The same rows, fit to be kept: as codes into this dictionary if they are texts that suit it.
     pub fn compact(&self, column: &Column) -> Column {
         if column.data_type() != &DataType::Utf8 || column.as_constant().is_some() {

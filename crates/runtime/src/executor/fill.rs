@@ -112,11 +112,14 @@ impl Opened {
         let is_saved = matches!(target, Target::Table(table) if matches!(tables[table].role, Role::SavedCarried(_)));
         loop {
             let Taken { rows, is_last, waves, whole_waves } = self.executor.take(target, self.version, queue).await;
-            let (memory, bytes) = (self.executor.memory.clone(), rows.iter().map(|data| data.bytes).sum());
-            let is_quick = bytes < INLINE_BYTES && memory.has_room(bytes, keeping);
+            let (executor, bytes) = (self.executor.clone(), rows.iter().map(|data| data.bytes).sum());
+            let is_quick = bytes < INLINE_BYTES && executor.memory.has_room(bytes, keeping);
             let spill_buffer = move |data: Data<Rows>| match data.rows {
                 Rows::Buffered(spill_buffer) => Ok::<_, Fault>((data.part, spill_buffer)),
-                rows => Ok((data.part, memory.buffer(rows.decode()?, keeping))),
+                rows if let Target::Table(table) = target => {
+                    Ok((data.part, executor.tables.buffer(table, rows.decode()?, &executor.memory)))
+                }
+                rows => Ok((data.part, executor.memory.buffer(rows.decode()?, keeping))),
             };
             let buffer_all = || rows.into_iter().map(spill_buffer).collect::<Result<Vec<_>, _>>();
             let spill_buffers = if is_quick {

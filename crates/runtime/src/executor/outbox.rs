@@ -83,7 +83,7 @@ impl<'a> StepOutbox<'a> {
             if let (Target::Table(table), Rows::Batch(batch), 0) =
                 (executor.plan.edges[parcel.edge].to, &parcel.data.rows, parcel.data.bytes)
             {
-                let buffer = executor.memory.buffer(batch.clone(), executor.tables.keeping(table));
+                let buffer = executor.tables.buffer(table, batch.clone(), &executor.memory);
                 parcel.data.rows = Rows::Buffered(buffer);
             }
         }

@@ -1,13 +1,16 @@
 //! The complete tables on one worker, by version.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use baton_columns::Batch;
 use baton_host::Shared;
+use baton_operators::TextCodes;
 use baton_plan::{Placement, Role, Scope, TableId};
 use baton_protocol::{BEFORE_LOOP, Version};
+use parking_lot::Mutex;
 
 use super::topology::Topology;
-use crate::memory::{Keeping, Parts, Stored};
+use crate::memory::{Keeping, Memory, Parts, SpillBuffer, Stored};
 
 /// Stands for every version of the loop, which all see a prepared table alike.
 const IN_LOOP: Version = Version::MAX;
@@ -24,6 +27,8 @@ struct Versions {
     is_prepared: bool,
     is_sharded: bool,
     parts: Shared<BTreeMap<Version, Parts>>,
+    /// While a prepared table is filled from other workers.
+    codes: Mutex<Option<Arc<TextCodes>>>,
 }
 
 impl Tables {
@@ -35,6 +40,10 @@ impl Tables {
             is_prepared: table.scope == Scope::Once,
             is_sharded: table.placement == Placement::Sharded,
             parts: Shared::default(),
+            codes: TextCodes::new(&table.schema)
+                .filter(|_| (table.scope, table.placement) == (Scope::Once, Placement::Sharded))
+                .map(Arc::new)
+                .into(),
         };
         Self { tables: plan.tables.iter().enumerate().map(versions).collect(), loop_parts: topology.loop_parts }
     }
@@ -43,12 +52,24 @@ impl Tables {
         self.tables[table].keeping
     }
 
+    /// Puts rows of a table to rest. See [`Memory::buffer`].
+    pub fn buffer(&self, table: TableId, batch: Batch, memory: &Memory) -> Arc<SpillBuffer> {
+        let Versions { keeping, codes, .. } = &self.tables[table];
+        // Rows that go to disk would each take the dictionary with them.
+        let codes = codes.lock().clone().filter(|_| memory.has_room(batch.bytes(), *keeping));
+        let Some((coded, bytes)) = codes.map(|codes| codes.encode(&batch)) else {
+            return memory.buffer(batch, *keeping);
+        };
+        memory.buffer_of(coded, bytes, *keeping)
+    }
+
     pub fn with_role(&self, role: Role) -> Option<TableId> {
         self.tables.iter().position(|table| table.role == role)
     }
 
     pub fn set(&self, table: TableId, version: Version, parts: Parts) {
         let Versions { is_prepared, is_sharded, .. } = self.tables[table];
+        self.tables[table].codes.lock().take();
         let in_loop = is_prepared.then(|| if is_sharded { self.joined(&parts) } else { parts.clone() });
         let earlier = self.tables[table].parts.update(|versions| {
             versions.extend(in_loop.map(|parts| (IN_LOOP, parts)));

@@ -227,6 +227,11 @@ impl Memory {
     /// Puts a batch to rest. This may write to disk, so it belongs on a compute thread unless there is room.
     pub(crate) fn buffer(&self, batch: Batch, keeping: Keeping) -> Arc<SpillBuffer> {
         let bytes = batch.bytes();
+        self.buffer_of(batch, bytes, keeping)
+    }
+
+    /// The same for a batch that takes only so many `bytes` of its own.
+    pub(crate) fn buffer_of(&self, batch: Batch, bytes: usize, keeping: Keeping) -> Arc<SpillBuffer> {
         // The columns that come from the cache have been counted, and their weight is all that is left to add.
         let shared = batch.columns().iter().filter(|column| column.is_shareable()).map(Column::bytes).sum::<usize>();
         let counted = (bytes * keeping.weight as usize).saturating_sub(shared);
