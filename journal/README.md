@@ -109,6 +109,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [rule-evaluation](rule-evaluation.md): Vectorised kernels, against compiled code and remembered results.
 - [prepared-predicates](prepared-predicates.md): Rules that differ only in their numbers are parsed once.
 - [fixed-parts-of-rules](fixed-parts-of-rules.md): A rule's fixed test of a text is computed as the rows are read, and the text is not kept.
+- [positions](positions.md): Remembered positions are as quick as prepared ones would be; codes on arrival and numbering without holding rows save memory; clustering by many values gained little.
 - [large-carried-tables](large-carried-tables.md): Rows that are dear to save are put off until a snapshot pays, and two copies of a table take turns at being updated in place.
 - [exchanges-by-machine](exchanges-by-machine.md): A machine merges its partial groups before it sends them, and is sent a broadcast once.
 - [fixed-keys](fixed-keys.md): Keys that are the same in every iteration are numbered, matched and sent once, and sorted groups are finished batch by batch.

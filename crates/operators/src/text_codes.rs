@@ -65,7 +65,9 @@ mod tests {
     fn batches_share_a_dictionary_which_only_the_first_is_charged_for() {
         let codes = TextCodes::new(&Schema::new(vec![Field::new("licence", DataType::Utf8, true)])).unwrap();
         let encode = |step: usize, texts: usize| {
-            let text = |row: usize| (row % 9 > 0).then(|| format!("a licence with the number {}", row * step % texts));
+            let text = |row: usize| {
+                (!row.is_multiple_of(9)).then(|| format!("a licence with the number {}", row * step % texts))
+            };
             let column = Column::from_arrow(&(Arc::new(StringArray::from_iter((0..6000).map(text))) as ArrayRef));
             let (coded, bytes) = codes.encode(&Batch::new(vec![column.clone()], 6000));
             assert_eq!(&coded.column(0).to_arrow().unwrap(), &column.to_arrow().unwrap());

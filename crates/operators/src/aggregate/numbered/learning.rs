@@ -1,4 +1,7 @@
-//! The version in which a lane numbers its groups. It holds its rows back, and numbers all their keys at once.
+//! The version in which a lane numbers its groups. It numbers all their keys at once, and holds its rows back until then.
+//!
+//! Computed arguments take several times the memory of the table that they come from. So where the plain aggregate finds the groups
+//! quickly, it gets the rows of that version, and only their keys are held.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -19,7 +22,7 @@ use crate::{
     Result,
     aggregate::STREAMED_GROUPS,
     key_cache::{Entries, Reservation},
-    keys::run_starts,
+    keys::{possible_values, run_starts},
     lane::Downstream,
     send::PIECE_ROWS,
 };
@@ -28,6 +31,9 @@ use crate::{
 const ROW_BYTES: usize = 8;
 /// A streaming aggregate numbers so many rows at a time, however few groups they have.
 const MOST_STREAMED_ROWS: usize = 32 * BATCH_ROWS;
+
+/// The plain aggregate finds the group of a key with so few possible values in an array that stays in the cache.
+const MOST_QUICK_KEYS: usize = 64 << 10;
 
 /// What a lane has learned. A streaming aggregate has a numbering for each stretch of its shard.
 pub(super) struct Learned {
@@ -56,6 +62,8 @@ pub(super) struct Learning {
     reservations: Vec<Reservation>,
     /// Set once the memory has run out or a key has failed. Nothing is kept then.
     has_given_up: bool,
+    /// Whether it holds only keys. The first batch decides.
+    passes_rows: Option<bool>,
 }
 
 #[derive(Default)]
@@ -81,20 +89,24 @@ impl Learning {
             numberings: HashMap::new(),
             reservations: Vec::new(),
             has_given_up: false,
+            passes_rows: None,
         }
     }
 
-    /// Holds a batch whose key has this lineage, unless it will get no numbers.
+    /// Holds the keys of a batch with this lineage, unless they will get no numbers. Gives whether it holds its rows too.
     pub fn hold(&mut self, batch: &Batch, lineage: Lineage, iteration: &Iteration) -> Result<bool> {
         if self.has_given_up || !lineage.is_dense() {
             return Ok(false);
         }
         let (digest, base_rows) = (lineage.digest(), lineage.base_rows());
         let key = self.spec.key.of_bases(&lineage, iteration).map(|key| Batch::new(key, base_rows));
-        let mut rows = Rows::of(&self.spec, batch, lineage, iteration)?;
-        rows.varying = rows.varying.iter().map(Column::compact).collect();
+        let passes_rows =
+            *self.passes_rows.get_or_insert_with(|| key.as_ref().is_some_and(|key| is_quick(&self.spec, key)));
+        let mut rows = (!passes_rows).then(|| Rows::of(&self.spec, batch, lineage, iteration)).transpose()?;
+        rows.iter_mut().for_each(|rows| rows.varying = rows.varying.iter().map(Column::compact).collect());
         let computed = |column: &&Column| !column.is_fixed();
-        let columns = key.iter().flat_map(Batch::columns).chain(rows.fixed.columns()).chain(&rows.varying);
+        let arguments = rows.iter().flat_map(|rows| rows.fixed.columns().iter().chain(&rows.varying));
+        let columns = key.iter().flat_map(Batch::columns).chain(arguments);
         let bytes = ROW_BYTES * self.spec.plain.aggregation.keys.len().min(2) * base_rows
             + columns.filter(computed).map(Column::bytes).sum::<usize>();
         let Some((key, reservation)) = key.filter(|key| !key.is_too_wide()).zip(self.entries.reserve(bytes)) else {
@@ -106,9 +118,9 @@ impl Learning {
             self.held.most_groups += runs.map_or(base_rows, |starts| starts.len());
             self.held.keys.push((digest, key));
         }
-        self.held.rows.push(rows);
+        self.held.rows.extend(rows);
         self.held.reservations.push(reservation);
-        Ok(true)
+        Ok(!passes_rows)
     }
 
     /// Whether a streaming aggregate should finish its groups at a punctuation.
@@ -117,10 +129,10 @@ impl Learning {
         self.has_given_up || *most_groups >= STREAMED_GROUPS || keys.len() * BATCH_ROWS >= MOST_STREAMED_ROWS
     }
 
-    /// Numbers the rows that it holds, if there are any, and adds them up.
+    /// Numbers the keys that it holds, and adds up the rows, if it holds any.
     pub fn number(&mut self, next: &mut Downstream) -> Result<Option<Totals>> {
         let (Held { rows, keys, reservations, .. }, spec) = (std::mem::take(&mut self.held), &self.spec);
-        if rows.is_empty() {
+        if keys.is_empty() {
             return Ok(None);
         }
         let numbering = Arc::new(Numbering::new(keys, |keys| {
@@ -130,8 +142,10 @@ impl Learning {
             let are_sent_apart = spec.plain.phase.gives_states() && !routing.has_bundles(next);
             (are_sent_apart || are_many).then(|| routing.targets(keys, next))
         })?);
-        let mut totals = Totals::new(spec.clone(), numbering.clone(), next)?;
-        rows.into_iter().try_for_each(|rows| totals.add(rows, next.iteration))?;
+        let mut totals = (!rows.is_empty()).then(|| Totals::new(spec.clone(), numbering.clone(), next)).transpose()?;
+        if let Some(totals) = &mut totals {
+            rows.into_iter().try_for_each(|rows| totals.add(rows, next.iteration))?;
+        }
         drop(reservations);
         let reservation = self.entries.reserve(numbering.bytes(spec.group_bytes));
         self.has_given_up |= reservation.is_none();
@@ -141,7 +155,7 @@ impl Learning {
             self.reservations.extend(reservation);
             self.numberings.extend(numbering.batches.keys().map(|digest| (*digest, numbering.clone())));
         }
-        Ok(Some(totals))
+        Ok(totals)
     }
 
     /// Leaves the numberings for the lanes of later versions, unless another lane has been quicker.
@@ -155,4 +169,13 @@ impl Learning {
         self.entries
             .put(self.entries.lane as u128, learned, Box::new(reservations), |old| old.attempts < self.attempts);
     }
+}
+
+/// Whether the rows are better given to the plain aggregate than held.
+fn is_quick(NumberedSpec { plain, varying, .. }: &NumberedSpec, key: &Batch) -> bool {
+    let values = key.columns().iter().try_fold(1usize, |values, column| values.checked_mul(possible_values(column)?));
+    !plain.phase.takes_states()
+        && !plain.is_streaming
+        && !varying.positions.is_empty()
+        && values.is_some_and(|values| values <= MOST_QUICK_KEYS)
 }
