@@ -60,6 +60,19 @@ Where it is chosen on a narrow run, it does no harm:
 | `percentile` | 0.8; 0.26 | 0.7; 0.20 |
 | `quantiles` | 0.8; 0.34 | 0.8; 0.33 |
 
+## Where the network is the limit
+
+A [record of 16 machines](what-a-version-waits-for.md) showed that half of an iteration of `rings` was nobody's work. So `bench/slow-links` gives each of 8 workers a network namespace and a slow link. The credit was 2 MiB, to be as small a part of the rows as on a fleet.
+
+A lane gives its groups receiver by receiver, and waited at each while 1 MiB of its edge was queued. So all senders waited for the same few receivers. Now all rows of a step are queued at once, and the lane waits before the last. It holds no more than before.
+We expected that to gain most with many lanes, but those drift apart by themselves.
+
+| s an iteration, 48 million claims; single runs | as it was | queued at once | merged by machine | both |
+| --- | --- | --- | --- | --- |
+| `rings`, 4 threads, 100 Mbit/s | 1.05 | 0.95 | 0.90 | 0.90 |
+| `rings`, 8 threads, 40 Mbit/s | 2.24 | 2.22 | 1.80 | 1.76 |
+| `hubs`, 1 thread, 100 Mbit/s | 6.11 | 4.73 | | |
+
 ## Wrong guesses
 
 - **That sending was most of the processor time.** On one host it is about a fifth, and bytes within a machine cost there what others do. The rest is gathering and adding. So one host shows a fifth of the bytes and the same time, and only a fleet can tell what that is worth.

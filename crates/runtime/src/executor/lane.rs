@@ -127,7 +127,8 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             turn = slot.threads.acquire().await.ok();
         }
         let (step, parcels) = executor.compute(opened.version, Some(slot.stage), || running.step()).await?;
-        for parcel in parcels {
+        let last_parcels = BTreeMap::from_iter(parcels.iter().enumerate().map(|(at, parcel)| (parcel.edge, at)));
+        for (at, parcel) in parcels.into_iter().enumerate() {
             let (edge, version) = (parcel.edge, opened.version);
             if let (Some((table, _, rows)), Rows::Buffered(spill_buffer)) =
                 (own_parts.get_mut(&edge), &parcel.data.rows)
@@ -139,7 +140,10 @@ pub(super) async fn run(slot: &Arc<Slot>, part: usize, mut intake: Intake) -> Re
             if parcel.to != executor.topology.rank {
                 check_savable("a row for another worker", parcel.data.bytes)?;
             }
-            executor.meter.send(slot.stage, edge, version, executor.emit(opened, parcel)).await;
+            executor
+                .meter
+                .send(slot.stage, edge, version, executor.emit(opened, parcel, at < last_parcels[&edge]))
+                .await;
         }
         running = match step {
             Step::Paused(running) => running,

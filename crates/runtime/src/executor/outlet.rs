@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_host::Shared;
+use baton_host::{MANY_BYTES, Shared};
 use baton_plan::{EdgeId, Scope};
 use baton_protocol::{
     BEFORE_LOOP, Digest, Rank, Version,
@@ -102,14 +102,19 @@ impl Channels {
 
 impl Executor {
     /// Sends rows of a version, once the edge has closed the version before and has room.
-    pub(super) async fn emit(self: &Arc<Self>, opened: &Opened, Parcel { edge, to, data }: Parcel) {
+    ///
+    /// Rows that are followed by others of the same step need no room, as the lane would hold them all the same. A step
+    /// gives its rows receiver by receiver. If it waited at each, all senders would wait for the same one, and the other
+    /// channels would be idle.
+    pub(super) async fn emit(self: &Arc<Self>, opened: &Opened, Parcel { edge, to, data }: Parcel, is_followed: bool) {
+        let needs_room = !is_followed || data.bytes >= MANY_BYTES;
         let (version, state) = (opened.version, opened.digest);
         if to != self.topology.rank {
             self.await_room(to, data.bytes).await;
         }
         let mut data = Some(data);
         let attempt = |channels: &mut Channels| {
-            (channels.version == version && channels.queued_bytes < MAX_QUEUED_BYTES).then(|| {
+            (channels.version == version && (!needs_room || channels.queued_bytes < MAX_QUEUED_BYTES)).then(|| {
                 let data = data.take().expect("an attempt succeeds once");
                 if self.relayed[edge].is_some() {
                     channels.unsent.sent_bytes += data.bytes;
