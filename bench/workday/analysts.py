@@ -1,4 +1,4 @@
-"""The day itself: each analyst thinks, takes the schedule's next job, and waits for its rows."""
+"""The day itself: each analyst thinks, takes the schedule's next job, waits for its rows, and asks a query."""
 
 import random
 import threading
@@ -10,6 +10,7 @@ from .client import Client, Outcome
 from .jobs import Job, runs_before_the_append, schedule
 from .lake import Lake
 from .options import Options
+from .questions import Questions
 from .record import Recorder
 
 METER_EVERY_S = 5
@@ -19,7 +20,7 @@ class Day:
     def __init__(self, options: Options) -> None:
         self._options, self._lake, self._recorder = options, Lake(options), Recorder(options)
         self._jobs, self._taken, self._lock = schedule(options), 0, threading.Lock()
-        self._all_taken = threading.Event()
+        self._all_taken, self._questions = threading.Event(), Questions(options)
         self._submissions_over_all: list[threading.Event] = []
 
     def play(self, start: float) -> None:
@@ -48,6 +49,7 @@ class Day:
             if not (job := self._next_job(submitted)):
                 return outcomes
             outcomes.append(client.run(job, submitted.set))
+            self._recorder.answer(self._questions.ask(client, chance))
 
     def _next_job(self, submitted: threading.Event) -> Job | None:
         with self._lock:

@@ -88,6 +88,9 @@ class Client:
         self._note(outcome)
         return outcome
 
+    def sql(self, query: str) -> str:
+        return self._ask("sql", query, "--data", self._options.data, "--json")
+
     def explain(self, outcome: Outcome) -> None:
         """Its figures may have died with a machine."""
         with contextlib.suppress(subprocess.SubprocessError):

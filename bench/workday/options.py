@@ -61,9 +61,7 @@ def parse(description: str | None) -> Options:
 
     add = parser.add_argument_group("the analysts").add_argument
     add("--workflows", type=_words, default="calibrate,logistic,rulebook,bayes", help="[%(default)s]")
-    add(
-        "--untuned", type=_words, default="backlog,velocity,ledger,routes", help="for a third of the runs [%(default)s]"
-    )
+    add("--untuned", type=_words, default="labels,velocity,ledger,routes", help="for a third of the runs [%(default)s]")
     add(
         "--giants", type=_words, default="calibrate,logistic", help="read all claims, as does one `rings` [%(default)s]"
     )

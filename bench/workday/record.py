@@ -10,6 +10,7 @@ from .client import Outcome
 from .gauges import Gauges
 from .jobs import schedule
 from .options import Options
+from .questions import Answer
 
 
 def path(options: Options, kind: str) -> Path:
@@ -24,6 +25,9 @@ class Recorder:
     def run(self, outcome: Outcome) -> None:
         """It replaces what was noted of that run before."""
         self._append(vars(outcome) | {"job": str(outcome.job)})
+
+    def answer(self, answer: Answer) -> None:
+        self._append({"answer": vars(answer)})
 
     def machines(self, gauges: dict[str, Gauges]) -> None:
         self._append({"at": time.time(), "machines": gauges})
@@ -40,15 +44,17 @@ class Reading:
     """One that did not answer keeps its last figures."""
 
 
-def read(options: Options) -> tuple[list[Outcome], list[Reading]]:
+def read(options: Options) -> tuple[list[Outcome], list[Answer], list[Reading]]:
     jobs = {str(job): job for job in schedule(options)}
-    outcomes, readings = {}, []
+    outcomes, answers, readings = {}, [], []
     machines: dict[str, Gauges] = {}
     # What follows the last newline is torn.
     for line in map(json.loads, path(options, "record").read_text().split("\n")[:-1]):
         if "machines" in line:
             machines = machines | {host: Gauges(*it) for host, it in line["machines"].items()}
             readings.append(Reading(line["at"], machines))
+        elif "answer" in line:
+            answers.append(Answer(**line["answer"]))
         else:
             outcomes[line["id"]] = Outcome(**line | {"job": jobs[line["job"]]})
-    return list(outcomes.values()), readings
+    return list(outcomes.values()), answers, readings

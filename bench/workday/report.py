@@ -29,7 +29,7 @@ class Judged:
 class Report:
     def __init__(self, options: Options, baselines: dict[Job, Baseline]) -> None:
         self._options, self._threads = options, len(addresses(options))
-        outcomes, self._readings = record.read(options)
+        outcomes, self._answers, self._readings = record.read(options)
         self._lost_epochs = causes.of_lost_epochs(options.dir / "logs")
         self._runs = [_judge(it, outcomes, baselines[it.job]) for it in outcomes]
         self._met_the_oracle = sum(baselines[it.job].has_met_the_oracle for it in outcomes)
@@ -37,6 +37,7 @@ class Report:
         self.is_right = not self._not_begun and not any(
             run.is_wrong or run.outcome.error or not run.outcome.digest for run in self._runs
         )
+        self.is_right &= not any(answer.is_wrong or answer.error for answer in self._answers)
 
         # The share of the threads that the analysts would use if no run delayed another.
         alone_s = statistics.mean(run.seconds_alone for run in self._runs)
@@ -87,6 +88,12 @@ class Report:
             "busy": round(gauges.workers_seconds(first.machines, last.machines) / seconds / self._threads, 2),
             "cores_of_a_machine": {gauge: _quantiles(self._cores(gauge)) for gauge in ("busy", "stolen")},
             "think_for_70_percent": self.fair_think,
+            "queries": {
+                "asked": len(self._answers),
+                "wrong": sum(answer.is_wrong for answer in self._answers),
+                "failed": sum(bool(answer.error) for answer in self._answers),
+                "seconds": _quantiles([answer.seconds for answer in self._answers] or [0]),
+            },
             **{size: _figures(runs) for size, runs in by_size.items() if runs},
         }
 
