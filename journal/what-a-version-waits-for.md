@@ -38,3 +38,8 @@ Each row is one run, the cold one and then the warm one, and all runs of a workf
 - **`rings` waits for its exchange.** Half of an iteration is not even its busiest worker's time.
 
 So moving rows alone does not do as well, and work has to move within a version. Since workers of one machine differ as much as machines do, a holder on the same machine would get much of the gain, though not that for a death.
+
+## A second question
+
+One host shows that exchanges by machine send a fifth of the bytes, at the same processor time. Only a network can say what that is worth. And a standby has met only processes on one host, where a newcomer takes its cores from the loop.
+So on the same size of fleet: what does a steady iteration of `rings` take with and without that rule, and what does a restart every 8 s cost, in turns with b5b3acb8?
