@@ -11,13 +11,22 @@ use crate::simd::{Op, RunSum, STRIP_ROWS};
 pub const TILE_ROWS: usize = 1024;
 
 /// Calls `read` for each tile in turn, with its rows and the slots of each column.
-pub fn each_tile(columns: &[&Column], mut read: impl FnMut(Range<usize>, &[Vec<f64>])) {
+pub fn each_tile(columns: &[&Column], mut read: impl FnMut(Range<usize>, &[&[f64]])) {
     let tile_rows = (2 * TILE_ROWS / columns.len().next_power_of_two()).clamp(4 * STRIP_ROWS, TILE_ROWS);
-    let (program, mut tiles) = storing(columns, tile_rows.min(columns[0].rows()), false);
+    let (rows, is_stored) = (columns[0].rows(), |column: &&Column| column.place().is_none_or(|it| it.get().is_some()));
+    if columns.iter().all(is_stored) {
+        let (all, mut tiles) = (Vec::from_iter(columns.iter().filter_map(|column| column.floats())), Vec::new());
+        for own in (0..rows).step_by(tile_rows).map(|first| first..rows.min(first + tile_rows)) {
+            tiles.splice(.., all.iter().map(|floats| &floats[own.clone()]));
+            read(own, &tiles);
+        }
+        return;
+    }
+    let (program, mut tiles) = storing(columns, tile_rows.min(rows), false);
     let after_tile = |rows: Range<usize>| {
         // SAFETY: those rows have just been stored.
         tiles.iter_mut().for_each(|tile| unsafe { tile.set_len(rows.len()) });
-        read(rows, &tiles);
+        read(rows, &Vec::from_iter(tiles.iter().map(Vec::as_slice)));
     };
     // SAFETY: the tiles are there.
     unsafe { program.run(tile_rows, after_tile) };

@@ -22,7 +22,7 @@ pub(crate) struct FloatSum {
 
 /// The rounded sum, and what the rounding took from it (Knuth). The second is NaN if anything was not finite.
 #[inline(always)]
-pub(super) fn two_sum(a: f64, b: f64) -> (f64, f64) {
+pub(crate) fn two_sum(a: f64, b: f64) -> (f64, f64) {
     let sum = a + b;
     let b_part = sum - a;
     (sum, (a - (sum - b_part)) + (b - b_part))

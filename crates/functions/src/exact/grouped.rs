@@ -79,7 +79,7 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
         for members in members.chunk_by(|(_, one), (_, other)| Arc::ptr_eq(&one.0, &other.0)) {
             let mut cuts = [None; MOST_SUMS];
             for &(at, (_, position)) in members {
-                cuts[position] = sums[at].admit(&targets, rows.clone(), &tiles[at]).zip(Some(&tiles[at][..]));
+                cuts[position] = sums[at].admit(&targets, rows.clone(), tiles[at]).zip(Some(tiles[at]));
             }
             let mut table = lock(&members[0].1.0);
             table.resize(groups);

@@ -11,7 +11,7 @@ mod unrounded;
 mod wide;
 
 pub(crate) use dyadic::{Dyadic, LEAST_EXPONENT};
-pub(crate) use float::{FloatSum, float_terms};
+pub(crate) use float::{FloatSum, float_terms, two_sum};
 pub(crate) use grouped::{GroupedSums, add_together};
 pub use layered::sum_layers;
 pub(crate) use unrounded::UnroundedSums;

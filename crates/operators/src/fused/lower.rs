@@ -80,22 +80,20 @@ impl<'a> Tracer<'a, '_, '_, '_> {
     pub(super) fn lower(&mut self, value: &Expr, row: &[Field<'a>], live: Value<'a>) -> Option<Number<'a>> {
         let builder = self.builder;
         (builder.size() < MOST_VALUES && is_number(&value.data_type)).then_some(())?;
+        let is_for_all = live.as_word() == Some(u64::MAX);
+        let is_looked_up = self.has_few_values(value, row) && (is_for_all || !value.can_fail());
         let own = match &value.kind {
             ExprKind::Column(position) => return self.number(&row[*position]),
             ExprKind::Literal(literal) => self.literal(literal),
             ExprKind::Last => Some(Number::new(builder.mask(self.is_last()))),
-            ExprKind::IsNull(x) if let Some(position) = x.as_column() => {
-                Some(Number::new(!self.valid(&row[position])?))
-            }
-            _ if is_computed(value) && !self.is_of_small_table(value, row) => self.compute(value, row, live),
+            ExprKind::IsNull(x) if let Some(at) = x.as_column() => Some(Number::new(!self.valid(&row[at])?)),
+            _ if is_computed(value) && !is_looked_up => self.compute(value, row, live),
             _ => None,
         };
         // For other rows than its own it must neither fail nor take long.
-        let is_harmless = || !value.can_fail() && value.effort() < 2 * Expr::CALL_EFFORT;
+        let is_harmless = || is_looked_up || (!value.can_fail() && value.effort() < 2 * Expr::CALL_EFFORT);
         own.or_else(|| {
-            let [field] = &self.evaluate(&[value], row, live.as_word() == Some(u64::MAX) || is_harmless())?[..] else {
-                return None;
-            };
+            let [field] = &self.evaluate(&[value], row, is_for_all || is_harmless())?[..] else { return None };
             self.number(field)
         })
     }

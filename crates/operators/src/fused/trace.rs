@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use arrow::datatypes::DataType;
-use baton_columns::{Batch, Evaluator, Kernels, simd::Level};
+use baton_columns::{Batch, Evaluator, Kernels, Selection, simd::Level};
 use baton_plan::{
     Aggregation, EvalError, Expr, ExprKind, Limit, Operator, SortKey, Window, WindowFunction, columns_of,
 };
@@ -19,7 +19,7 @@ use super::{
     results::{Exit, Results},
     sums::SumsPlan,
 };
-use crate::{Result, lane::Downstream};
+use crate::{Result, keys::possible_values, lane::Downstream};
 
 /// A join is unrolled if its table has at most so many rows.
 const MOST_COPIES: usize = 128;
@@ -27,8 +27,8 @@ const MOST_COPIES: usize = 128;
 const MOST_WIDE_COLUMNS: usize = 64;
 /// A trace begins again, without an operator that it could not do, at most so many times.
 const MOST_ATTEMPTS: usize = 8;
-/// A function of a table's columns is computed for that table's rows if the batch has so many for each.
-const ROWS_PER_TABLE_ROW: usize = 16;
+/// A function is computed for each combination of its columns' values if the batch has so many rows for each.
+const ROWS_PER_COMBINATION: usize = 32;
 
 /// An operator of one lane, with its readers if a region can go on through it.
 pub(super) struct Tree {
@@ -371,8 +371,12 @@ impl<'a> Tracer<'a, '_, '_, '_> {
     /// Takes a step, and gives its outcome.
     pub fn step(&mut self, step: Step) -> usize {
         let outcome = if self.error.is_some() { Ok(0) } else { self.bound.take(&step, self.next) };
-        self.recipe.steps.push((step, outcome.unwrap_or_else(|error| (self.error = Some(error), 0).1)));
-        self.recipe.steps[self.recipe.steps.len() - 1].1
+        let outcome = outcome.unwrap_or_else(|error| (self.error = Some(error), 0).1);
+        // Any batch may leave the region for a join, so its matches need not be found twice.
+        if outcome > 0 || !matches!(step, Step::Join(..)) {
+            self.recipe.steps.push((step, outcome));
+        }
+        outcome
     }
 
     /// Its real column, unless the program computes it.
@@ -409,22 +413,22 @@ impl<'a> Tracer<'a, '_, '_, '_> {
         Some((self.evaluated[&name]?..).take(values.len()).map(|slot| self.field(slot)).collect())
     }
 
-    /// Whether it is a function of a small table's columns, which the ordinary kernels compute for that table's rows.
-    pub fn is_of_small_table(&self, value: &Expr, row: &[Field<'a>]) -> bool {
-        let ExprKind::Function(function, _) = &value.kind else { return false };
-        let varying = |at: usize| match row[at].cell {
-            Cell::Slot(slot) if self.bound.columns[slot].as_constant().is_some() => None,
-            Cell::Slot(slot) => Some(self.bound.columns[slot].as_unread_take()),
-            _ => Some(None),
+    /// Whether it is a slow function of columns with few values, which the ordinary kernels compute for each combination.
+    pub fn has_few_values(&self, value: &Expr, row: &[Field<'a>]) -> bool {
+        let is_slow = |name| baton_columns::simd::slice_kernel(name).is_some();
+        let mut selections = Vec::<&Selection>::new();
+        let mut values = |at: usize| {
+            let Cell::Slot(slot) = row[at].cell else { return None };
+            match self.bound.columns[slot].as_unread_take().filter(|(_, positions)| !positions.is_filter()) {
+                Some((_, positions)) if selections.iter().any(|known| known.ptr_eq(positions)) => Some(1),
+                Some((table, positions)) => (selections.push(positions), Some(table.rows())).1,
+                None if self.bound.columns[slot].as_constant().is_some() => Some(1),
+                None => (!row[at].data_type.is_floating()).then(|| possible_values(&self.bound.columns[slot]))?,
+            }
         };
-        let is_slow = baton_columns::simd::slice_kernel(function.name()).is_some() && !value.can_fail();
-        let takes = is_slow.then(|| columns_of([value]).into_iter().filter_map(varying).collect::<Option<Vec<_>>>());
-        takes.flatten().is_some_and(|takes| {
-            takes.first().is_some_and(|(table, positions)| {
-                let is_small = table.rows() * ROWS_PER_TABLE_ROW <= positions.rows();
-                is_small && takes.iter().all(|(_, own)| own.ptr_eq(positions))
-            })
-        })
+        matches!(&value.kind, ExprKind::Function(function, arguments) if is_slow(function.name()) && !is_square(arguments))
+            && (columns_of([value]).into_iter().try_fold(1usize, |count, at| count.checked_mul(values(at)?)))
+                .is_some_and(|count| (2..=self.bound.rows / ROWS_PER_COMBINATION).contains(&count))
     }
 
     fn fed(&mut self, slot: Slot, part: Part) -> Option<&Fed<'a>> {
@@ -458,6 +462,10 @@ impl<'a> Tracer<'a, '_, '_, '_> {
         let Some(slot) = self.slot(field) else { return Some(self.number(field)?.valid) };
         Some(self.fed(slot, Part::Nulls)?.number.valid)
     }
+}
+
+fn is_square(arguments: &[Expr]) -> bool {
+    matches!(arguments, [_, exponent] if *exponent == Expr::literal(2f64.into()))
 }
 
 fn by_column<'a>(copies: &[Vec<Field<'a>>]) -> Vec<Vec<Field<'a>>> {

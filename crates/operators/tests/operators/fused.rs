@@ -147,8 +147,21 @@ impl Maker<'_> {
 
 #[test]
 fn programs_agree_with_the_plain_kernels() {
-    for_seeds(600, |random| {
+    for_seeds(1000, |random| {
         let mut table = Table::random(random, TYPES.to_vec(), 2500);
+        // Most tables would fail some guard, and so test only the operators.
+        if random.random_bool(0.7) {
+            for row in &mut table.rows {
+                for (value, of) in row.iter_mut().zip(&TYPES).filter(|(value, of)| !value.is_null() && of.is_numeric())
+                {
+                    let (number, sign) = (random.random_range(1..=9), if random.random_bool(0.7) { 1 } else { -1 });
+                    *value = match *of {
+                        Float64 => (f64::from(number) * random.random::<f64>()).into(),
+                        _ => ScalarValue::from(number * sign).cast_to(of).unwrap(),
+                    };
+                }
+            }
+        }
         let kinds = *[1, 3, 40].choose(random).unwrap();
         table.rows.iter_mut().for_each(|row| row[0] = ScalarValue::from(random.random_range(0..kinds) as i8));
         let mut right = Table::random(random, vec![Int8, Float64, Int64], 200);
