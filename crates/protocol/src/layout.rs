@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Rank, bounds::MAX_MOVED_SHARDS};
 
 /// With fewer shards to a worker, a single one is too coarse a step to even shares out by.
-const FINE_SHARDS_EACH: usize = 4;
+const FINE_SHARDS_EACH: usize = 3;
 
 /// See the module.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,6 +25,11 @@ impl Batch {
         self.encode_as(Layout::WholeBytes)
     }
 
+    /// Likewise, for a caller that knows its [`Batch::bytes`]. A buffer that has to grow is copied several times.
+    pub fn encode_sized(&self, bytes: usize) -> Bytes {
+        self.write(bytes + bytes / 16, Layout::WholeBytes).into()
+    }
+
     /// Likewise, with integers in as few bits as they need. That takes a few nanoseconds longer for each.
     pub fn encode_packed(&self) -> Bytes {
         self.encode_as(Layout::Packed)

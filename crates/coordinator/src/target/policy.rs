@@ -9,6 +9,8 @@ use std::time::Duration;
 const MARGIN: f64 = 2.0;
 /// New shares among the same workers must shorten an iteration by this part. Less is lost in the noise of measuring.
 pub(super) const LEAST_RELIEF: f64 = 0.1;
+/// And they must gain so many seconds beyond their cost, or a small run would follow every hiccup.
+const LEAST_GAIN_SECONDS: f64 = 1.0;
 /// Slowness is expected to last so many times as long as it has.
 const PERSISTENCE: f64 = 4.0;
 /// A run that ends within this time is left to end.
@@ -98,7 +100,7 @@ pub(super) fn decide(now: &Situation) -> Step {
 fn repays(workers: usize, prospect: &Prospect, seconds_left: f64) -> bool {
     let by_workers = (1.0 - workers as f64 / prospect.workers as f64) * seconds_left;
     let relief = if prospect.relief >= LEAST_RELIEF { prospect.relief } else { 0.0 };
-    let by_shares = relief * seconds_left.min(PERSISTENCE * prospect.lasted.as_secs_f64());
+    let by_shares = relief * seconds_left.min(PERSISTENCE * prospect.lasted.as_secs_f64()) - LEAST_GAIN_SECONDS;
     let margin = MARGIN * f64::from(prospect.failures.max(1) - 1).exp2();
     by_workers.max(by_shares) > margin * prospect.cost.as_secs_f64()
 }
@@ -177,5 +179,6 @@ mod tests {
         let slow = |relief, seconds| Prospect { relief, lasted: SECOND * seconds, ..SAME };
         assert_eq!([with(slow(0.4, 1), 999), with(slow(0.09, 999), 999), with(slow(0.4, 999), 4)], [Stay; 3]);
         assert_eq!(with(slow(0.4, 2), 999), StandBy);
+        assert_eq!(with(Prospect { cost: Duration::ZERO, ..slow(0.2, 1) }, 999), Stay);
     }
 }

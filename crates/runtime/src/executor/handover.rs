@@ -90,7 +90,7 @@ impl Executor {
                 if bytes >= chunk_bytes {
                     break;
                 }
-                let batch = spill_buffer.load()?.encode();
+                let batch = spill_buffer.load()?.encode_sized(spill_buffer.bytes);
                 bytes += batch.len();
                 batches.push(batch);
             }
