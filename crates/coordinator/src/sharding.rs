@@ -82,7 +82,7 @@ pub(crate) fn sizing(service: &CoordinatorService, layout: &Layout, worker_group
         table_bytes: service.fleet.me.table_bytes,
         strategy: service.tuning.strategy,
         disabled_rules: service.tuning.disabled_rules.into(),
-        neighbours: worker_group.len().div_ceil(baton_cluster::machines(worker_group).max(1)).saturating_sub(1),
+        neighbours: neighbours(worker_group),
     }
 }
 
@@ -118,6 +118,12 @@ pub(crate) fn parts_each(service: &CoordinatorService, submission: &Submission, 
     let affordable = (affordable_pieces / worker_group.len()).isqrt();
     // A worker that has inherited a shard is still busy on all threads, as versions overlap.
     (affordable / threads(worker_group)).max(1) * threads(worker_group)
+}
+
+/// It is rounded, so that the plan stays when a few workers come or go.
+fn neighbours(worker_group: &[Member]) -> usize {
+    let machines = baton_cluster::machines(worker_group).max(1);
+    ((worker_group.len() + machines / 2) / machines).saturating_sub(1)
 }
 
 fn threads(worker_group: &[Member]) -> usize {

@@ -91,7 +91,10 @@ pub(crate) fn lay_out(facts: &Facts, sizing: Sizing, picks: &[usize]) -> (Vec<Ch
     let unknown = Traffic::default();
     let (search, count) = (Search::new(facts, sizing, &unknown), facts.graph().nodes.len());
     let layout = match sizing.strategy {
-        _ if picks.len() == count => search.complete(Vec::new(), |node, choices| picks[node] % choices.len()),
+        // A way that goes by machine comes last, and may no longer be on offer.
+        _ if picks.len() == count => search.complete(Vec::new(), |node, choices| {
+            if picks[node] < choices.len() { picks[node] } else { cheapest(choices, |choice| ((), choice.cost)) }
+        }),
         Strategy::Cheapest => {
             let unpinned = vec![None; count];
             search.or_far_cheaper(search.with_best_preparation(search.cheapest(unpinned.clone())), &unpinned)
