@@ -171,6 +171,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-short-manual](a-short-manual.md): What moved and what was rewritten; codes for reasons; the tutorial's data.
 - [explaining-a-run](explaining-a-run.md): Workers count for themselves, and send nothing until asked.
 - [console-and-why](console-and-why.md): `why` searches the saved versions; the console is plain modules.
+- [everyday-sql](everyday-sql.md): DuckDB's wordings are rewritten into what exists, by one table of macros; the rest is a crate of kernels.
 - [queries](queries.md): A query is an epoch without a record. Its rows wait on their workers, and a bare `LIMIT` prunes the input.
 - [forks](forks.md): A fork is a run with a first checkpoint; previews and old carried tables are forks too; sweeps.
 - [retention](retention.md): The oldest checkpoint is irreplaceable, and irreplaceable files expire by their names; deleting carried rows.

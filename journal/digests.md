@@ -36,6 +36,7 @@ input of 1 TiB, and blocks begin to grow at 16 GiB and not at 32.
 | `connectors/split.rs` | SipHash with a fixed key | It chooses where files are cut into splits. A split is then named by its own files, with BLAKE3. |
 | `inputs/digests.rs` | XXH3 | It chooses which worker reads a file. |
 | `optimizer`: names of nodes and keys, random layouts and switches | XXH3 | They choose among the plans of one run, which all give the same answer. |
+| `scalars/hash.rs` | XXH3, and mixing of integers | It is the value of SQL's `hash`. Nothing is saved or found by it. |
 | the sum of a sink's row hashes, in a run's history | `row_hash.rs` | Nothing is found by it. It checks that a replay gave the same rows, from inputs that are pinned by BLAKE3. |
 
 Some tags are a few bits of a digest: a writer's in a file's group, a run's in a crash report, and an analyst's in the

@@ -31,6 +31,8 @@ MAY_USE_A_WEAK_HASH = {
     "optimizer/src/layout/traffic.rs",
     "optimizer/src/rewrite/mod.rs",
     "optimizer/src/switches.rs",
+    # SQL's `hash`, which names nothing.
+    "scalars/src/hash.rs",
     # It prints a digest, by which nothing is found.
     "cli/src/commands/digest.rs",
 }

@@ -32,21 +32,9 @@ def per_key(call):
 
 # What an analyst wrote, and what DuckDB gives for each formula of the hint. With no entry it must recommend nothing.
 MEANINGS = {
-    "sign": ["sign(x)"],
-    "len": ["len(text)", "len(list)"],
-    "mod": ["mod(x, y)"],
-    **{name: ["if(condition, x, y)"] for name in ("if", "iif", "iff")},
-    **{name: ["count_if(condition)"] for name in ("count_if", "countif")},
-    **{name: ["date_diff('day', earlier, later)"] for name in ("datediff", "date_diff")},
-    **{
-        name: ["date_add(date, to_days(days))::DATE", "date_add(date, INTERVAL 1 MONTH)::DATE"]
-        for name in ("dateadd", "date_add")
-    },
-    **{name: [f"{name}(date)"] for name in ("year", "month", "day", "dayofweek")},
-    "hash": ["starts_with(md5(id::VARCHAR), '0')"],
-    "approx_median": [per_key("median(x)")],
+    "dateadd": ["date_add(date, to_days(days))::DATE", "date_add(date, INTERVAL 1 MONTH)::DATE"],
     "percentile_disc": [per_key("quantile_disc(x, 0.9)")],
-    **{name: [per_key("quantile_cont(x, 0.9)")] for name in ("percentile_cont", "approx_percentile_cont")},
+    "percentile_cont": [per_key("quantile_cont(x, 0.9)")],
 }
 # Every name that has a hint is in a pattern of this file's `match`.
 PATTERNS = re.findall(r'^ +("\w+"(?:\s+\| "\w+")*) =>', (ROOT / "crates/sql/src/dialects.rs").read_text(), re.M)

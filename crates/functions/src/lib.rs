@@ -22,6 +22,7 @@ mod exact;
 mod frames;
 mod grouping;
 pub mod ordering;
+pub mod quantiles;
 mod run_sums;
 
 pub use aggregate::{Accumulator, Aggregate, Decomposition, Failure, Signature, Typing};

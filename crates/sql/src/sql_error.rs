@@ -1,5 +1,6 @@
 //! What is wrong with a piece of SQL, before it is known where in the file that SQL stands.
 
+pub(crate) use baton_scalars::EXPECTS;
 use datafusion_common::{DataFusionError, Diagnostic, SchemaError};
 use datafusion_sql::sqlparser::tokenizer::Span;
 
@@ -47,18 +48,18 @@ impl SqlError {
     }
 
     pub fn unrepeatable(function: &str) -> Self {
-        let hint = "a run's output may depend only on its input: use a constant, a column or `$iteration`";
+        let hint = match function {
+            "random" | "rand" => {
+                "draw from a row's key and a seed, as in `random_uniform(id, 42)` or `random_uniform(id, $iteration)`"
+            }
+            _ => "a run's output may depend only on its input: use a constant, a column or `$iteration`",
+        };
         Self::new(format!("`{function}` could give another value in another run"), hint)
     }
 
     pub fn unknown_aggregate(function: &str) -> Self {
-        let simple = baton_functions::AggregateFunction::all().map(|function| function.name());
-        let known = Vec::from_iter(simple.chain(crate::query::Composite::ALL.map(|it| it.names()[0])));
-        let hint = format!("build it from {}, which do not depend on the rows' order", known.join(", "));
-        Self::new(
-            format!("the aggregate `{function}` is not supported"),
-            crate::dialects::instead_of(function).unwrap_or(hint),
-        )
+        let hint = crate::dialects::instead_of(function).unwrap_or("docs/functions.md lists the aggregates".into());
+        Self::new(format!("the aggregate `{function}` is not supported"), hint)
     }
 
     pub fn unordered_limit() -> Self {
@@ -135,10 +136,11 @@ impl From<&DataFusionError> for SqlError {
     fn from(error: &DataFusionError) -> Self {
         let mut sql_error = match error.find_root() {
             DataFusionError::SchemaError(error, _) => from_schema_error(error),
-            DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => {
-                Self::new("an INTERVAL must be a constant", "multiply one, as in `date + days * INTERVAL '1 day'`")
-                    .near("interval")
-            }
+            DataFusionError::NotImplemented(what) if what.starts_with("Unsupported interval argument") => Self::new(
+                "an INTERVAL must be a constant",
+                "put the number in parentheses, as in `date + INTERVAL (days) DAY`",
+            )
+            .near("interval"),
             DataFusionError::NotImplemented(what) if what.starts_with("Operator DIV ") => {
                 Self::new("there is no operator DIV", "write `//`")
             }
@@ -172,10 +174,6 @@ fn from_schema_error(error: &SchemaError) -> SqlError {
         SchemaError::DuplicateUnqualifiedField { name } => SqlError::repeated_column(name).near(name),
     }
 }
-
-/// Comes before the arguments that an aggregate expects, in a message that DataFusion wraps in its own. A `;` ends
-/// them.
-pub(crate) const EXPECTS: &str = "the aggregate expects ";
 
 fn from_message(message: &str) -> SqlError {
     let (cause, candidates) = message.split_once("Candidate functions:").unwrap_or((message, ""));

@@ -5,13 +5,14 @@ mod covariance;
 mod extreme;
 mod gather;
 mod moments;
+mod nth;
 mod sum;
 mod variance;
 
 use std::{fmt, hash, ops::Deref};
 
 pub use self::{gather::gathered, sum::FloatSums};
-use crate::Aggregate;
+use crate::{Aggregate, quantiles::Neighbour};
 
 const REGISTRY: &[&[&dyn Aggregate]] =
     &[count::FUNCTIONS, sum::FUNCTIONS, extreme::FUNCTIONS, variance::FUNCTIONS, covariance::FUNCTIONS];
@@ -35,6 +36,15 @@ impl AggregateFunction {
     pub const ARG_MIN: Self = Self(&extreme::ByKey { is_max: false });
     /// `arg_max`, likewise.
     pub const ARG_MAX: Self = Self(&extreme::ByKey { is_max: true });
+
+    /// One neighbour of a quantile, from a value and the share. It is for a window's frames.
+    pub fn nth(neighbour: Neighbour) -> Self {
+        match neighbour {
+            Neighbour::Reaching => Self(&nth::Nth(Neighbour::Reaching)),
+            Neighbour::Below => Self(&nth::Nth(Neighbour::Below)),
+            Neighbour::Above => Self(&nth::Nth(Neighbour::Above)),
+        }
+    }
 
     /// Every one that a query can name.
     pub fn all() -> impl Iterator<Item = Self> {

@@ -3,6 +3,7 @@
 //! They run in the worker's own process, so each makes one pass over its arguments.
 
 mod formats;
+mod lambdas;
 mod packed;
 mod quantiles;
 mod texts;
@@ -23,8 +24,9 @@ use baton_types::{Style, formatter};
 use datafusion_common::{Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use formats::{as_strftime, strftime_formats};
+pub use lambdas::{PARAMETERS, of_lambda};
 pub use packed::Packing;
-pub use quantiles::{Neighbour, interpolate, values_before};
+pub use quantiles::{interpolate, values_before};
 pub use texts::{has_own_text, to_text, to_text_inside};
 pub use times::{
     INTERVAL, durations_as_intervals, intervals_as_durations, intervals_inside, round_inside, round_timestamps,
@@ -74,6 +76,11 @@ impl Kernel {
         if let Some(Ok(known)) = result.map(|result| ScalarValue::try_from_array(&result, 0)) {
             return Expr::literal(known);
         }
+        self.of_rows(arguments)
+    }
+
+    /// The call, for ours, which is made only when there are rows.
+    pub fn of_rows(self, arguments: Vec<Expr>) -> Expr {
         let data_type = self.result.as_ref().unwrap_or(&arguments[0].data_type).clone();
         Expr { kind: ExprKind::Function(Arc::new(self.into()), arguments), data_type }
     }

@@ -7,33 +7,14 @@ use arrow::{
     compute::cast,
     datatypes::{ArrowPrimitiveType, DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, Int64Type, i256},
 };
+use baton_functions::quantiles::{Neighbour, PARTS, parts, position};
 
 use super::Kernel;
-
-/// A share that is written with up to 15 places is a whole number of these parts, so `0.07 * 100` is exactly 7.
-const PARTS: i128 = 10_i128.pow(15);
-
-/// Which value a quantile needs.
-#[derive(Clone, Copy, Debug)]
-pub enum Neighbour {
-    /// The first that has the share at or below it.
-    Reaching,
-    Below,
-    Above,
-}
 
 /// From the number of values: how many come before that one.
 pub fn values_before(neighbour: Neighbour, share: f64) -> Kernel {
     Kernel::new(format!("values_before[{neighbour:?} {share}]"), None, move |arguments| {
-        let before = |count: i64| match neighbour {
-            // The share may have been rounded up by half a part, as two thirds are.
-            Neighbour::Reaching => (i128::from(count) * (2 * parts(share) - 1) / (2 * PARTS)) as i64,
-            Neighbour::Below => position(count, share) as i64,
-            Neighbour::Above => {
-                let position = position(count, share);
-                position as i64 + i64::from(position > position as i64 as f64)
-            }
-        };
+        let before = |count: i64| neighbour.values_before(count, share);
         Ok(Arc::new(arguments[0].as_primitive::<Int64Type>().unary::<_, Int64Type>(before)))
     })
 }
@@ -62,14 +43,6 @@ pub fn interpolate(share: f64) -> Kernel {
         };
         Ok(cast(&between?, data_type)?)
     })
-}
-
-fn parts(share: f64) -> i128 {
-    (share * PARTS as f64).round() as i128
-}
-
-fn position(count: i64, share: f64) -> f64 {
-    (count - 1) as f64 * share
 }
 
 /// The whole number at or below the point, and by how many [`PARTS`] the point is above it.

@@ -83,7 +83,7 @@ impl Lowering<'_> {
         let from = Rc::new(from.collect());
         let mut grouped = input.then(rel, &plan.schema, columns);
         grouped.scope.from = from;
-        Ok(grouped)
+        Ok(Lowered { order: vec![], written_keys: 0, ..grouped })
     }
 }
 
@@ -102,6 +102,7 @@ impl Site<'_, '_> {
         match &mut arguments[..] {
             [] => arguments.push(integer(1)),
             [only] if only.data_type.is_null() => *only = null(&data_type),
+            [flag] if name == "sum" && flag.data_type == DataType::Boolean => *flag = cast(flag.clone(), &data_type),
             [_, _, ..] if function.ignores_values() => {
                 return Err(SqlError::unsupported(&format!("`{name}` of several arguments")).near(name));
             }
@@ -186,7 +187,7 @@ fn aggregate_set(input: &Rel, keys: &[(Column, Expr)], set: &[usize], outputs: &
                 calls.push((column.clone(), call.clone()));
                 column.expr()
             }
-            Output::Composite(recipe) => recipe.value(&mut input, &partition, |call| {
+            Output::Composite(recipe) => recipe.value(&mut input, &partition, &mut |call| {
                 let column = Column::new(call.function.name(), call.data_type.clone());
                 calls.push((column.clone(), call));
                 column.expr()

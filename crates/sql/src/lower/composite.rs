@@ -3,16 +3,16 @@
 //! So they are spread over the workers, spilled and cached like any other query. See journal/statistics.md.
 
 use arrow::datatypes::DataType;
-use baton_functions::ordering::has_ordinals;
-use baton_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Window, WindowCall, WindowFunction};
+use baton_functions::{ordering::has_ordinals, quantiles::Neighbour};
+use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey, Window, WindowCall, WindowFunction};
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, Operator, WindowFrame};
 
 use super::{Result, Site, interval::comparable, refuse_as_key};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    kernels::{Neighbour, Packing, interpolate, values_before},
-    query::{Composite, DESCENDING, NULLS_FIRST, between},
+    kernels::{Packing, interpolate, values_before},
+    query::{Composite, DESCENDING, NULLS_FIRST, between, scalar_function},
     sql_error::SqlError,
 };
 
@@ -24,6 +24,8 @@ pub(super) enum Recipe {
         is_continuous: bool,
         is_distinct: bool,
     },
+    /// One of those that [take two passes](Composite::takes_two_passes), and its argument.
+    TwoPasses(Composite, Expr),
     /// One aggregate, and an expression over its result, which is that column.
     Single(AggregateCall, Column, Expr),
 }
@@ -31,9 +33,10 @@ pub(super) enum Recipe {
 impl Recipe {
     /// The call's value for the groups of `rel` that have these `keys`. It may add columns to `rel`. `add` is given
     /// each aggregate that it needs, and gives the column of its result.
-    pub fn value(&self, rel: &mut Rel, keys: &[Expr], mut add: impl FnMut(AggregateCall) -> Expr) -> Expr {
+    pub fn value(&self, rel: &mut Rel, keys: &[Expr], add: &mut dyn FnMut(AggregateCall) -> Expr) -> Expr {
         let (value, share, is_continuous, is_distinct) = match self {
             Self::Single(call, result, value) => return substituted(value, &[(result.id, add(call.clone()))].into()),
+            Self::TwoPasses(composite, value) => return in_two_passes(*composite, value, rel, keys, add),
             &Self::Quantile { ref value, share, is_continuous, is_distinct } => {
                 (value, share, is_continuous, is_distinct)
             }
@@ -53,6 +56,78 @@ impl Recipe {
         let [low, high] = [Neighbour::Below, Neighbour::Above].map(|neighbour| cast(nth(neighbour), &result));
         interpolate(share).apply(vec![low, high, add(aggregate(AggregateFunction::MAX, Some(count)))])
     }
+
+    /// The same for frames that move. `None` if it has only [`Self::value`].
+    pub fn moving_value(&self, add: &mut dyn FnMut(AggregateCall) -> Expr) -> Option<Expr> {
+        let &Self::Quantile { ref value, share, is_continuous, is_distinct: distinct } = self else { return None };
+        let mut nth = |neighbour| {
+            let (function, arguments) =
+                (AggregateFunction::nth(neighbour), vec![value.clone(), Expr::literal(share.into())]);
+            add(AggregateCall { function, arguments, distinct, data_type: value.data_type.clone() })
+        };
+        let Some(result) = between(&value.data_type).filter(|_| is_continuous) else {
+            return Some(nth(Neighbour::Reaching));
+        };
+        let [low, high] = [Neighbour::Below, Neighbour::Above].map(|neighbour| cast(nth(neighbour), &result));
+        let count = add(AggregateCall { distinct, ..aggregate(AggregateFunction::COUNT, Some(value.clone())) });
+        Some(interpolate(share).apply(vec![low, high, count]))
+    }
+}
+
+fn in_two_passes(
+    composite: Composite,
+    value: &Expr,
+    rel: &mut Rel,
+    keys: &[Expr],
+    add: &mut dyn FnMut(AggregateCall) -> Expr,
+) -> Expr {
+    let float = |kind| Expr { kind, data_type: DataType::Float64 };
+    let of_float = |name, value| {
+        float(ExprKind::Function(
+            scalar_function(name).expect("DataFusion has it"),
+            vec![cast(value, &DataType::Float64)],
+        ))
+    };
+    let minus = |one: Expr, other: Expr| float(ExprKind::Binary(Operator::Minus, one.into(), other.into()));
+    if composite == Composite::Deviation {
+        let median = |value| Recipe::Quantile { value, share: 0.5, is_continuous: true, is_distinct: false };
+        let value = cast(value.clone(), &DataType::Float64);
+        let middle = over_groups(rel, keys.to_vec(), |rel, add| median(value.clone()).value(rel, keys, add));
+        return median(of_float("abs", minus(value, middle))).value(rel, keys, add);
+    }
+    let count = || aggregate(AggregateFunction::COUNT, Some(value.clone()));
+    let equals = over_groups(rel, [keys, std::slice::from_ref(value)].concat(), |_, add| add(count()));
+    if composite == Composite::Mode {
+        let mut call = aggregate(AggregateFunction::ARG_MAX, Some(value.clone()));
+        call.arguments.push(equals);
+        return add(call);
+    }
+    let bits = |count: Expr| of_float("log2", only_if(test(count.clone(), Operator::Gt, integer(0)), count));
+    let function = AggregateFunction::named("avg").expect("SQL has it");
+    let mean =
+        add(AggregateCall { function, arguments: vec![bits(equals)], distinct: false, data_type: DataType::Float64 });
+    coalesce(minus(bits(add(count())), mean), Expr::literal(0.0_f64.into()))
+}
+
+/// Gives each row a value of the aggregates of its group.
+fn over_groups(
+    rel: &mut Rel,
+    partition_by: Vec<Expr>,
+    value: impl FnOnce(&mut Rel, &mut dyn FnMut(AggregateCall) -> Expr) -> Expr,
+) -> Expr {
+    let (mut window, mut columns) = (Window { partition_by, is_of_groups: true, ..Default::default() }, vec![]);
+    let value = value(rel, &mut |call| {
+        let (data_type, column) = (call.data_type.clone(), Column::new(call.function.name(), call.data_type.clone()));
+        window.calls.push(WindowCall {
+            function: WindowFunction::Aggregate(call),
+            frame: WindowFrame::new(None),
+            data_type,
+        });
+        columns.push(column.clone());
+        column.expr()
+    });
+    *rel = Rel::new(Op::Window(rel.clone(), window, columns));
+    value
 }
 
 fn computed_before_window(rel: &Rel, value: &Expr) -> Option<Expr> {
@@ -106,6 +181,8 @@ impl Site<'_, '_> {
             };
             let is_continuous = composite != Composite::Discrete;
             return Ok(Recipe::Quantile { value: filtered(value), share, is_continuous, is_distinct });
+        } else if composite.takes_two_passes() {
+            return Ok(Recipe::TwoPasses(composite, filtered(value)));
         }
 
         let mut keys = Vec::from_iter(order.as_chunks().0.iter().map(sort_key));
@@ -130,10 +207,12 @@ impl Site<'_, '_> {
             keys.insert(0, SortKey { descending, nulls_first: descending, ..by });
         } else if composite == Composite::Text {
             value = cast(value, &DataType::Utf8);
+        } else if composite == Composite::Last {
+            keys.iter_mut().for_each(|key| (key.descending, key.nulls_first) = (!key.descending, !key.nulls_first));
         }
         let mut keys = Vec::from_iter(keys.into_iter().flat_map(with_greatest_inner_nulls));
         let needed = match composite {
-            Composite::Array => vec![],
+            Composite::Array | Composite::First | Composite::Last => vec![],
             Composite::Text => vec![keys.len()],
             _ => vec![0, keys.len()],
         };

@@ -1,6 +1,6 @@
 //! Fits the offsets of a `RANGE` frame to the `ORDER BY` value that they are measured on.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use baton_plan::SortKey;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{
@@ -10,7 +10,7 @@ use datafusion_expr::{
 };
 
 use super::Result;
-use crate::{sql_error::SqlError, types::type_name};
+use crate::{query::LEAST_STEP, sql_error::SqlError, types::type_name};
 
 pub(super) fn fitted_frame(written: &WindowFrame, order_by: &[SortKey]) -> Result<WindowFrame> {
     let mut frame = written.clone();
@@ -38,6 +38,16 @@ fn fitted_offset(offset: &ScalarValue, key: &DataType) -> Result<ScalarValue> {
         return Err(SqlError::new("the offset of a RANGE frame is negative", "swap PRECEDING and FOLLOWING"));
     }
     match (offset, key) {
+        (&Float64(Some(LEAST_STEP)), _) => match key {
+            DataType::Date32 => Ok(ScalarValue::new_interval_mdn(0, 1, 0)),
+            DataType::Timestamp(..) => Ok(ScalarValue::new_interval_mdn(0, 0, 1)),
+            DataType::Decimal128(_, scale) => Ok(Decimal128(Some(1), DECIMAL128_MAX_PRECISION, *scale)),
+            whole if whole.is_integer() => Ok(Int64(Some(1))),
+            _ => {
+                let cause = format!("EXCLUDE cannot be used in a RANGE frame that is measured on a {}", type_name(key));
+                Err(SqlError::new(cause, "order by a cast of it to DECIMAL"))
+            }
+        },
         // By way of its digits, which gives the nearest float.
         (Int64(_) | Decimal128(..) | Float64(_), _) if key.is_floating() => {
             Ok(offset.cast_to(&DataType::Utf8)?.cast_to(key)?)

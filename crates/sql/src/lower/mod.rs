@@ -9,6 +9,7 @@ mod formats;
 mod frame;
 mod interval;
 mod join;
+mod lambda;
 mod operation;
 mod pattern;
 mod relation;
@@ -73,6 +74,8 @@ struct Lowering<'a> {
     aliases: HashMap<String, String>,
     /// Whether to look for errors ahead of the rows. A predicate meets its rows at once.
     is_submission: bool,
+    /// The lambda functions around the expression at hand.
+    lambdas: Vec<lambda::Parameters>,
 }
 
 /// What an expression can name.
@@ -109,7 +112,7 @@ impl Scope {
 struct Lowered {
     rel: Rel,
     scope: Scope,
-    /// The query's `ORDER BY`, made total. It has no effect unless a `LIMIT` follows.
+    /// The `ORDER BY` of the query, or of its one table, made total. In a workflow it has no effect unless a `LIMIT` follows.
     order: Vec<SortKey>,
     /// See [`baton_plan::Top::written_keys`].
     written_keys: usize,
@@ -151,7 +154,7 @@ struct Site<'a, 'b> {
 
 impl<'b> Lowering<'b> {
     fn new(node_of: &'b dyn Fn(&str) -> Option<NodeId>) -> Self {
-        Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true }
+        Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true, lambdas: vec![] }
     }
 
     /// A column for the result of `function`, which DataFusion calls `name`.

@@ -38,8 +38,8 @@ impl Lowering<'_> {
                 self.set_operation(operation, alias)
             }
             LogicalPlan::SubqueryAlias(alias) => {
-                let input = self.relation(&alias.input)?;
-                Ok(Lowered::table(input.rel, schema.clone(), input.scope.columns))
+                let Lowered { rel, scope, order, written_keys } = self.relation(&alias.input)?;
+                Ok(Lowered { order, written_keys, ..Lowered::table(rel, schema.clone(), scope.columns) })
             }
             LogicalPlan::Subquery(subquery) => self.relation(&subquery.subquery),
             LogicalPlan::Filter(filter) => {
@@ -140,8 +140,9 @@ impl Lowering<'_> {
 
     pub(super) fn limit(&mut self, limit: &df::Limit, takes_any_rows: bool) -> Result<Lowered> {
         let input = self.relation(&limit.input)?;
-        // Of at most one row, every order keeps the same.
-        if input.order.is_empty() && !takes_any_rows && !input.rel.has_at_most_one_row() {
+        // Of at most one row, or for none, every order keeps the same.
+        let is_none = limit.fetch.as_deref() == Some(&df::lit(0_i64));
+        if input.order.is_empty() && !takes_any_rows && !is_none && !input.rel.has_at_most_one_row() {
             return Err(SqlError::unordered_limit().near("limit"));
         }
         let order = total_order(input.order.clone(), &input.scope.columns);

@@ -31,7 +31,7 @@ use crate::{
         instants::unwidened,
     },
     kernels,
-    query::{FIRST, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
+    query::{FIRST, Lambda, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
     sql_error::SqlError,
     types::with_leaves,
 };
@@ -233,6 +233,8 @@ impl Site<'_, '_> {
         let name = call.func.name();
         if let Some(rules) = call.func.inner().downcast_ref::<RuleSetFunction>() {
             return self.rules(rules, data_type);
+        } else if let Some(kind) = Lambda::of(&call.func) {
+            return self.lambda(kind, &call.args, data_type);
         }
         // Each cast to a struct that the query has written stands under this, and none that coercion has added.
         if name == FIRST {

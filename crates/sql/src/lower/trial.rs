@@ -54,6 +54,10 @@ pub fn try_call(function: &ScalarUDF, arguments: &[Expr], data_type: &DataType) 
     let cause = of_types.or_else(|| cannot_search(function.name(), arguments)).or_else(of_values);
     let cause = cause.or_else(|| has_other_key(function.name(), arguments));
     let (Some(cause), name) = (cause, function.name()) else { return Ok(()) };
+    if baton_scalars::Scalar::of(function).is_some() {
+        let (cause, hint) = cause.split_once("; ").unwrap_or((&cause, "docs/functions.md describes it"));
+        return Err(SqlError::new(cause, hint).near(name));
+    }
     let cause = format!("`{name}` cannot take these arguments: {cause}");
     Err(SqlError::new(cause, "check them against DataFusion's description of the function").near(name))
 }
@@ -109,5 +113,8 @@ fn error_without_rows(
         };
         catch_unwind(AssertUnwindSafe(|| function.invoke_with_args(call))).ok()?.err()
     };
-    error_on(0).and_then(|_| error_on(1)).map(|error| SqlError::from(error).cause)
+    // Baton's own functions check their constants when they are given no row.
+    let error = error_on(0)?;
+    if baton_scalars::Scalar::of(function).is_some() { Some(error) } else { error_on(1) }
+        .map(|error| SqlError::from(error).cause)
 }

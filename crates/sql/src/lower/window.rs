@@ -85,15 +85,18 @@ impl Site<'_, '_> {
     ) -> Result<Expr> {
         let (name, params) = (written.fun.name(), &written.params);
         let frame = fitted_frame(&params.window_frame, order_by)?;
-        if composite.is_quantile() && !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded()) {
+        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        if composite.takes_two_passes() && !is_whole {
             let cause = format!("`{name}` over a part of a partition is not supported");
             return Err(SqlError::new(cause, "leave out the window's ORDER BY and frame").near(name));
         }
         let recipe = self.composite(composite, &params.args, params.distinct, params.filter.as_deref())?;
-        Ok(recipe.value(&mut self.rel, partition_by, |call| {
+        let mut add = |call: baton_plan::AggregateCall| {
             let (frame, data_type) = (frame.clone(), call.data_type.clone());
             add(WindowCall { function: WindowFunction::Aggregate(call), frame, data_type })
-        }))
+        };
+        let moving = if is_whole { None } else { recipe.moving_value(&mut add) };
+        Ok(moving.unwrap_or_else(|| recipe.value(&mut self.rel, partition_by, &mut add)))
     }
 
     fn window_call(

@@ -5,7 +5,9 @@ use std::{hash::Hash, sync::Arc};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
 use baton_functions::{AggregateFunction, Typing};
 use datafusion_common::{Result, internal_err, plan_datafusion_err};
-use datafusion_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility, function::AccumulatorArgs};
+use datafusion_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Signature, TypeSignature, Volatility, function::AccumulatorArgs,
+};
 use datafusion_functions_aggregate::{
     average::Avg,
     bool_and_or::{BoolAnd, BoolOr},
@@ -19,14 +21,13 @@ use super::Composite;
 use crate::{sql_error::EXPECTS, types::QUOTIENT_PLACES};
 
 /// Those of DataFusion's that Baton lacks. They are declared so that they can be refused by name.
-const REFUSED: &str = "any_value approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight \
-                       bit_and bit_or bit_xor first_value last_value nth_value percentile_cont \
-                       regr_avgx regr_avgy regr_count regr_r2 regr_sxx regr_sxy regr_syy";
+const REFUSED: &str =
+    "approx_percentile_cont_with_weight bit_and bit_or bit_xor first_value last_value nth_value percentile_cont";
 
 pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
     let mut all = vec![
         typed_as(Count::new()),
-        typed_as(Sum::new()),
+        Arc::new(Total::new().into()),
         typed_as(Min::new()),
         typed_as(Max::new()),
         typed_as(BoolAnd::default()),
@@ -124,6 +125,36 @@ impl<F: AggregateUDFImpl + Eq + Hash> AggregateUDFImpl for TypedAs<F> {
     }
 }
 
+/// DataFusion's `sum`, which also counts booleans.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Total(Sum, Signature);
+
+impl Total {
+    fn new() -> Self {
+        let sum = Sum::new();
+        let forms = vec![sum.signature().type_signature.clone(), TypeSignature::Exact(vec![DataType::Boolean])];
+        Self(sum, Signature::one_of(forms, Volatility::Immutable))
+    }
+}
+
+impl AggregateUDFImpl for Total {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        if arguments == [DataType::Boolean] { Ok(DataType::Int64) } else { self.0.return_type(arguments) }
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("`sum` is lowered, and never called")
+    }
+}
+
 /// DataFusion's `avg`, with as many places for decimals as a quotient has.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Mean(Avg);
@@ -159,7 +190,8 @@ impl AggregateUDFImpl for Mean {
 fn every_name_of_datafusion_is_declared() {
     for function in datafusion_functions_aggregate::all_default_aggregate_functions() {
         for name in function.aliases().iter().map(String::as_str).chain([function.name()]) {
-            assert!(super::functions::REGISTRY.aggregates.contains_key(name), "{name}");
+            let is_macro = super::macros::names().any(|it| it == name);
+            assert!(is_macro || super::functions::REGISTRY.aggregates.contains_key(name), "{name}");
         }
     }
 }

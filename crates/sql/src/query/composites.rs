@@ -21,14 +21,32 @@ pub enum Composite {
     ArgMax,
     Array,
     Text,
+    First,
+    Last,
+    Mode,
+    /// The median of the distances from the median.
+    Deviation,
+    Entropy,
 }
 
 pub const DESCENDING: usize = 1;
 pub const NULLS_FIRST: usize = 2;
 
 impl Composite {
-    pub const ALL: [Self; 7] =
-        [Self::Median, Self::Continuous, Self::Discrete, Self::ArgMin, Self::ArgMax, Self::Array, Self::Text];
+    pub const ALL: [Self; 12] = [
+        Self::Median,
+        Self::Continuous,
+        Self::Discrete,
+        Self::ArgMin,
+        Self::ArgMax,
+        Self::Array,
+        Self::Text,
+        Self::First,
+        Self::Last,
+        Self::Mode,
+        Self::Deviation,
+        Self::Entropy,
+    ];
 
     pub fn named(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|it| it.names().contains(&name))
@@ -44,6 +62,11 @@ impl Composite {
             Self::ArgMax => &["arg_max", "argmax", "max_by"],
             Self::Array => &["array_agg"],
             Self::Text => &["string_agg"],
+            Self::First => &["first"],
+            Self::Last => &["last"],
+            Self::Mode => &["mode"],
+            Self::Deviation => &["mad"],
+            Self::Entropy => &["entropy"],
         }
     }
 
@@ -51,18 +74,23 @@ impl Composite {
         matches!(self, Self::Median | Self::Continuous | Self::Discrete)
     }
 
+    /// Whether each row must first learn something about its whole group.
+    pub fn takes_two_passes(self) -> bool {
+        matches!(self, Self::Mode | Self::Deviation | Self::Entropy)
+    }
+
     /// How many it has, before those of [`Self::take_in_order`].
     pub fn arguments(self) -> usize {
-        if matches!(self, Self::Median | Self::Array) { 1 } else { 2 }
+        if matches!(self, Self::Continuous | Self::Discrete | Self::ArgMin | Self::ArgMax | Self::Text) { 2 } else { 1 }
     }
 
     /// Refuses a call whose form is wrong.
     pub fn check(self, function: &ast::Function) -> Result<(), SqlError> {
         let form = match self {
-            Self::Median => "(x)",
+            Self::Median | Self::Mode | Self::Deviation | Self::Entropy => "(x)",
             Self::Continuous | Self::Discrete => "(x, 0.9)",
             Self::ArgMin | Self::ArgMax => "(value, by)",
-            Self::Array => "(x ORDER BY key)",
+            Self::Array | Self::First | Self::Last => "(x ORDER BY key)",
             Self::Text => "(text, ', ' ORDER BY key)",
         };
         let name = self.names()[0];
@@ -78,11 +106,16 @@ impl Composite {
         }
         match &list.clauses[..] {
             _ if function.null_treatment.is_some() => refuse("cannot take IGNORE NULLS or RESPECT NULLS"),
-            [] if matches!(self, Self::Array | Self::Text) => {
+            _ if self.takes_two_passes() && list.duplicate_treatment.is_some() => refuse("cannot take DISTINCT"),
+            [] if matches!(self, Self::Array | Self::Text | Self::First | Self::Last) => {
                 refuse("without an ORDER BY of its own could give another value in another run")
             }
             [] => Ok(()),
-            [ast::FunctionArgumentClause::OrderBy(keys)] if !self.is_quantile() && keys.iter().all(is_simple) => Ok(()),
+            [ast::FunctionArgumentClause::OrderBy(keys)]
+                if !self.is_quantile() && !self.takes_two_passes() && keys.iter().all(is_simple) =>
+            {
+                Ok(())
+            }
             _ => refuse("cannot take this clause"),
         }
     }
@@ -111,10 +144,14 @@ impl Composite {
             return Err("values that have an order");
         }
         let result = match self {
-            _ if self.is_quantile() && matches!(value, DataType::Interval(_)) => return Err("no INTERVAL"),
+            _ if (self.is_quantile() || self.takes_two_passes()) && matches!(value, DataType::Interval(_)) => {
+                return Err("no INTERVAL");
+            }
             Self::Median => between(&value).unwrap_or(value),
             Self::Continuous => between(&value).ok_or("a number, a date or a time")?,
-            Self::Discrete | Self::ArgMin | Self::ArgMax => value,
+            Self::Discrete | Self::ArgMin | Self::ArgMax | Self::First | Self::Last | Self::Mode => value,
+            Self::Deviation if !value.is_numeric() => return Err("a number"),
+            Self::Deviation | Self::Entropy => DataType::Float64,
             Self::Array => DataType::new_list(value, true),
             Self::Text => {
                 arguments[1] = DataType::Utf8;

@@ -4,12 +4,14 @@
 use std::ops::ControlFlow;
 
 use baton_protocol::params::Params;
+use baton_scalars::Scalar;
 use datafusion_sql::sqlparser::ast::{self, Spanned, VisitMut, VisitorMut};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Survey, bare, call, calls::disguise, folded, folded_path, functions::REGISTRY, number, parse::parse_body,
-    parts::name_as_written, path_of, separate_path, slashes::place_in_function, survey::MAX_DEPTH, take, with_fields,
+    Composite, Survey, bare, call, calls::disguise, folded, folded_path, functions::REGISTRY, lambdas, number,
+    parse::parse_body, parts::name_as_written, parts::spans_rows, path_of, separate_path, slashes::place_in_function,
+    survey::MAX_DEPTH, take, values_of, with_fields,
 };
 use crate::sql_error::{SqlError, suggest};
 
@@ -50,21 +52,16 @@ impl Declarations {
         self.functions.iter().map(|(text, _)| text)
     }
 
-    /// Whether SQL has a function of this name already.
+    /// Whether SQL has a function of this name that a workflow's own may not hide. It may hide a macro, one of Baton's
+    /// own scalars, or an aggregate that is built from others, so that a release can add to those.
     pub fn is_built_in(name: &str) -> bool {
-        REGISTRY.names().chain(["make_map"]).any(|known| known == name)
+        let is_own = REGISTRY.scalars.get(name).is_some_and(|it| Scalar::of(it).is_some());
+        !is_own && Composite::named(name).is_none() && REGISTRY.names().chain(["make_map"]).any(|known| known == name)
     }
 
     /// Replaces each call in a syntax that has been surveyed, and says whether there was one.
     pub(super) fn expand(&self, syntax: &mut impl VisitMut) -> Result<bool, Vec<SqlError>> {
-        let mut expansion = Expansion { declarations: self, room: Room(MAX_ADDED_PARTS) };
-        match self.functions.is_empty() {
-            true => Ok(false),
-            false => match syntax.visit(&mut expansion) {
-                ControlFlow::Break(sql_error) => Err(vec![sql_error]),
-                ControlFlow::Continue(()) => Ok(expansion.room.0 < MAX_ADDED_PARTS),
-            },
-        }
+        if self.functions.is_empty() { Ok(false) } else { expand_calls(syntax, self, MAX_ADDED_PARTS) }
     }
 
     fn body_of(&self, function: &FunctionText) -> Result<ast::Expr, Vec<SqlError>> {
@@ -77,11 +74,15 @@ impl Declarations {
             return Err(vec![SqlError::new(cause, "give them after the model, in their order").at(model.span)]);
         }
         place_in_function(&mut body, &function.name);
+        lambdas::make_private(&mut body, &function.name);
         self.expand(&mut body)?;
         let models = Survey::of(&body, self)?.models;
         let check = |path: &[ast::Ident]| {
             let name = folded(&path[0]);
-            if function.arguments.contains(&name) || models.iter().any(|model| model.name == name) {
+            if function.arguments.contains(&name)
+                || lambdas::is_private(&name)
+                || models.iter().any(|model| model.name == name)
+            {
                 return Ok(None);
             }
             let hint = suggest(&name, "arguments", function.arguments.iter().map(String::as_str));
@@ -90,28 +91,60 @@ impl Declarations {
         body.visit(&mut Names(check)).break_value().map_or(Ok(body), |sql_error| Err(vec![sql_error]))
     }
 
-    fn callee(&self, expr: &ast::Expr) -> Option<&(FunctionText, ast::Expr)> {
-        let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(_), .. }) = expr else {
-            return None;
-        };
-        let name = folded_path(name);
-        self.functions.iter().find(|(text, _)| text.name == name)
+    fn callee(&self, function: &ast::Function) -> Option<&(FunctionText, ast::Expr)> {
+        let name = folded_path(&function.name);
+        self.functions
+            .iter()
+            .find(|(text, _)| text.name == name && matches!(function.args, ast::FunctionArguments::List(_)))
     }
 }
 
+/// Some functions that stand for expressions.
+pub(super) trait Expander {
+    fn replaces(&self, function: &ast::Function) -> bool;
+
+    fn replace(&self, function: ast::Function, room: &mut Room) -> Result<ast::Expr, SqlError>;
+}
+
+impl Expander for Declarations {
+    fn replaces(&self, function: &ast::Function) -> bool {
+        self.callee(function).is_some()
+    }
+
+    fn replace(&self, function: ast::Function, room: &mut Room) -> Result<ast::Expr, SqlError> {
+        let (text, body) = self.callee(&function).expect("it replaces it");
+        room.instance(&text.name, &text.arguments, body, function, |_| {})
+    }
+}
+
+/// Replaces the calls from the inside out, and says whether there was one. They may add so many parts.
+pub(super) fn expand_calls(
+    syntax: &mut impl VisitMut,
+    expander: &dyn Expander,
+    parts: usize,
+) -> Result<bool, Vec<SqlError>> {
+    let mut expansion = Expansion { expander, room: Room(parts), has_replaced: false };
+    syntax.visit(&mut expansion).break_value().map_or(Ok(expansion.has_replaced), |sql_error| Err(vec![sql_error]))
+}
+
 struct Expansion<'a> {
-    declarations: &'a Declarations,
+    expander: &'a dyn Expander,
     room: Room,
+    has_replaced: bool,
 }
 
 impl Expansion<'_> {
+    fn replaces(&self, expr: &ast::Expr) -> bool {
+        matches!(expr, ast::Expr::Function(function) if self.expander.replaces(function))
+    }
+
     /// A call that gives a number must not be taken for a column's position.
     fn expand_key(&mut self, key: &mut ast::Expr) -> ControlFlow<SqlError> {
         if let ast::Expr::Rollup(sets) | ast::Expr::Cube(sets) | ast::Expr::GroupingSets(sets) = key {
             return sets.iter_mut().flatten().try_for_each(|key| self.expand_key(key));
         } else if let ast::Expr::Tuple(keys) = key {
             return keys.iter_mut().try_for_each(|key| self.expand_key(key));
-        } else if self.declarations.callee(bare(key)).is_some() {
+        } else if self.replaces(bare(key)) {
             key.visit(self)?;
             if let ast::Expr::Value(_) = bare(key) {
                 disguise(key, number(0));
@@ -134,7 +167,7 @@ impl VisitorMut for Expansion<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
-        name_as_written(select, |part| self.declarations.callee(part).is_some());
+        name_as_written(select, |part| self.replaces(part));
         if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.iter_mut().try_for_each(|key| self.expand_key(key))?;
         }
@@ -145,12 +178,12 @@ impl VisitorMut for Expansion<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
-        if let Some((text, body)) = self.declarations.callee(expr)
+        if self.replaces(expr)
             && let ast::Expr::Function(function) = take(expr)
         {
             let span = function.name.span();
-            match self.room.instance(text, body, function) {
-                Ok(instance) => *expr = instance,
+            match self.expander.replace(function, &mut self.room) {
+                Ok(instance) => (*expr, self.has_replaced) = (instance, true),
                 Err(sql_error) => return ControlFlow::Break(sql_error.at(span)),
             }
         }
@@ -159,16 +192,19 @@ impl VisitorMut for Expansion<'_> {
 }
 
 /// How many more parts may be added.
-struct Room(usize);
+pub(super) struct Room(pub usize);
 
 impl Room {
-    fn instance(
+    /// `finish` is given each aggregate of the body, once that has the call's values.
+    pub fn instance(
         &mut self,
-        text: &FunctionText,
+        name: &str,
+        names: &[String],
         body: &ast::Expr,
         call_of_it: ast::Function,
+        finish: impl Fn(&mut ast::Function),
     ) -> Result<ast::Expr, SqlError> {
-        let (span, FunctionText { name, arguments: names, .. }) = (call_of_it.name.span(), text);
+        let span = call_of_it.name.span();
         let values = plain_arguments(call_of_it).filter(|values| values.len() == names.len()).ok_or_else(|| {
             SqlError::new(format!("`{name}` cannot be called so"), format!("write `{name}({})`", names.join(", ")))
         })?;
@@ -190,31 +226,28 @@ impl Room {
             let Some(position) = names.iter().position(|name| *name == folded(&path[0])) else { return Ok(None) };
             Ok(Some(with_fields(enclosed(self.copy(&values[position])?), &path[1..])))
         };
-        instance.visit(&mut Names(substitute)).break_value().map_or(Ok(()), Err)?;
+        let mut filling = Filling { names: Names(substitute), finish };
+        instance.visit(&mut filling).break_value().map_or(Ok(()), Err)?;
         Size::of(&instance).ok_or_else(SqlError::too_large)?;
         Ok(enclosed(instance))
     }
 
-    fn copy(&mut self, expr: &ast::Expr) -> Result<ast::Expr, SqlError> {
+    pub fn copy(&mut self, expr: &ast::Expr) -> Result<ast::Expr, SqlError> {
         self.0 = Size::of(expr).and_then(|parts| self.0.checked_sub(parts)).ok_or_else(SqlError::too_large)?;
         Ok(expr.clone())
     }
 }
 
 /// `None` if the call has anything else, such as `DISTINCT` or `OVER`.
-fn plain_arguments(function: ast::Function) -> Option<Vec<ast::Expr>> {
+pub(super) fn plain_arguments(function: ast::Function) -> Option<Vec<ast::Expr>> {
     let ast::Function { args: ast::FunctionArguments::List(list), .. } = &function else { return None };
-    let value = |written: &ast::FunctionArg| match written {
-        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value.clone()),
-        _ => None,
-    };
-    let values = list.args.iter().map(value).collect();
+    let values = values_of(&function).map(|values| values.into_iter().cloned().collect());
     let plain = call(function.name.0[0].as_ident()?.clone(), list.args.clone());
     if plain == ast::Expr::Function(function) { values } else { None }
 }
 
 /// Some passes tell expressions apart by their text, so that must show what belongs together.
-fn enclosed(expr: ast::Expr) -> ast::Expr {
+pub(super) fn enclosed(expr: ast::Expr) -> ast::Expr {
     use ast::Expr::*;
     match expr {
         Identifier(_) | CompoundIdentifier(_) | Value(_) | Function(_) | Nested(_) => expr,
@@ -223,7 +256,7 @@ fn enclosed(expr: ast::Expr) -> ast::Expr {
 }
 
 /// Replaces each dotted name for which the function gives something.
-struct Names<F>(F);
+pub(super) struct Names<F>(pub F);
 
 impl<F: FnMut(&[ast::Ident]) -> Result<Option<ast::Expr>, SqlError>> VisitorMut for Names<F> {
     type Break = SqlError;
@@ -240,6 +273,30 @@ impl<F: FnMut(&[ast::Ident]) -> Result<Option<ast::Expr>, SqlError>> VisitorMut 
             _ => {}
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// What it puts in is not visited.
+struct Filling<N, F> {
+    names: Names<N>,
+    finish: F,
+}
+
+impl<N, F: Fn(&mut ast::Function)> VisitorMut for Filling<N, F>
+where
+    Names<N>: VisitorMut<Break = SqlError>,
+{
+    type Break = SqlError;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        self.names.pre_visit_expr(expr)
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        if let (true, ast::Expr::Function(aggregate)) = (spans_rows(expr), &mut *expr) {
+            (self.finish)(aggregate);
+        }
+        self.names.post_visit_expr(expr)
     }
 }
 

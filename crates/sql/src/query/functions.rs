@@ -1,4 +1,4 @@
-//! The functions that SQL can name: DataFusion's, and a few that only exist until a query is lowered.
+//! The functions that SQL can name: DataFusion's, Baton's own, and a few that only exist until a query is lowered.
 
 use std::{
     collections::BTreeMap,
@@ -7,6 +7,7 @@ use std::{
 
 use arrow::datatypes::DataType;
 use baton_plan::RuleFunction;
+use baton_scalars::Scalar;
 use datafusion_common::{Result, config::ConfigOptions, internal_err};
 use datafusion_expr::{
     AggregateUDF, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, WindowUDF,
@@ -15,8 +16,10 @@ use datafusion_expr::{
 
 use super::{
     epochs::FromEpoch,
+    lambdas::Lambda,
     map_keys::MapExtract,
     names::{RuleCall, RuleColumn},
+    overloads::OfTextOrList,
     rounding::{ROUNDINGS, Rounding},
     series::Series,
     typing::{Operators, UNTYPED},
@@ -65,6 +68,12 @@ impl Registry {
         }
         let mark = |name| Arc::new(Mark(name, Signature::variadic_any(Volatility::Immutable)).into());
         scalars.extend([FIRST, UNTYPED].map(mark));
+        scalars.extend(baton_scalars::all().map(Arc::new).chain(Lambda::functions()));
+        let mut scalars = by_name(scalars, |it| (it.name(), it.aliases()));
+        for (name, of_list) in [("length", "array_length"), ("contains", "array_has")] {
+            let either = OfTextOrList::new(scalars[name].clone(), scalars[of_list].clone());
+            scalars.insert(name.into(), Arc::new(either.into()));
+        }
         let mut options = ConfigOptions::default();
         options.sql_parser.collect_spans = true;
         options.sql_parser.map_string_types_to_utf8view = false;
@@ -73,7 +82,7 @@ impl Registry {
         let mut planner_options = options.clone();
         planner_options.execution.time_zone = Some("UTC".parse().expect("it is a time zone"));
         Self {
-            scalars: by_name(scalars, |it| (it.name(), it.aliases())),
+            scalars,
             aggregates: by_name(super::aggregates::all(), |it| (it.name(), it.aliases())),
             windows: by_name(datafusion_functions_window::all_default_window_functions(), |it| {
                 (it.name(), it.aliases())
@@ -101,7 +110,7 @@ impl Registry {
         let known = self.aggregates.keys().chain(self.windows.keys()).chain(self.scalars.keys());
         known
             .map(String::as_str)
-            .filter(|name| ![FIRST, UNTYPED].contains(name))
+            .filter(|name| !name.contains(' '))
             .chain(["rule_score", "rules_hit", "unnest"])
             .chain(super::predict::Output::ALL.map(|it| it.function()))
     }
@@ -114,9 +123,9 @@ impl Registry {
     }
 }
 
-/// The scalar function that SQL knows by this name.
+/// The scalar function that SQL knows by this name, unless it is one of Baton's own that needs no sandbox.
 pub fn scalar_function(name: &str) -> Option<Arc<ScalarUDF>> {
-    REGISTRY.scalars.get(name).cloned()
+    REGISTRY.scalars.get(name).filter(|it| !Scalar::of(it).is_some_and(Scalar::is_cheap)).cloned()
 }
 
 pub fn options() -> Arc<ConfigOptions> {

@@ -173,7 +173,7 @@ impl Visitor for Checker {
     fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> Checked {
         use ast::TableFactor::*;
         let alias = match table {
-            // The survey has refused samples and table functions.
+            // Samples have become subqueries, and the survey has refused table functions.
             Table {
                 name,
                 alias,
@@ -294,7 +294,9 @@ fn check_call(function: &ast::Function) -> Checked {
     };
     let has_modifier = has_modifier_inside || !within_group.is_empty() || filter.is_some() || null_treatment.is_some();
     let folded = folded_path(name);
-    let is_scalar = !REGISTRY.aggregates.contains_key(&folded) && !REGISTRY.windows.contains_key(&folded);
+    let is_scalar = !super::macros::is_called(function)
+        && !REGISTRY.aggregates.contains_key(&folded)
+        && !REGISTRY.windows.contains_key(&folded);
     let clauses = [
         (*parameters != ast::FunctionArguments::None, "a call with two lists of arguments"),
         (matches!(args, ast::FunctionArguments::Subquery(_)), "a bare query as an argument"),

@@ -7,15 +7,20 @@ mod clocks;
 mod composites;
 mod declarations;
 mod epochs;
+mod exclusions;
+mod forms;
 mod frames;
 mod functions;
 mod group_keys;
 mod ignored;
+mod lambdas;
 mod long_numbers;
 mod long_sums;
+mod macros;
 mod map_keys;
 mod meaning;
 mod names;
+mod overloads;
 mod params;
 mod parse;
 mod parts;
@@ -23,6 +28,7 @@ mod precedence;
 mod predict;
 mod question;
 mod relations;
+mod reshaping;
 mod rewrite;
 mod rounding;
 mod rows;
@@ -34,13 +40,16 @@ mod texts_for_times;
 mod time_units;
 mod times_of_day;
 mod typing;
+mod wordings;
 mod written_types;
 
 pub use bind::Binder;
 pub use clocks::has_zone;
 pub use composites::{Composite, DESCENDING, NULLS_FIRST, between};
 pub use declarations::{Declarations, FunctionText};
+pub use exclusions::LEAST_STEP;
 pub use functions::{FIRST, RuleSetFunction, options, scalar_function};
+pub use lambdas::Lambda;
 pub use long_numbers::from_digits;
 pub use names::{SetOperation, path_of, separate_path, with_fields};
 pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
@@ -88,6 +97,24 @@ fn call(name: Ident, arguments: Vec<ast::FunctionArg>) -> ast::Expr {
 
 fn argument(value: ast::Expr) -> ast::FunctionArg {
     ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))
+}
+
+/// A call's arguments, if each is only an expression.
+fn values_of(function: &ast::Function) -> Option<Vec<&ast::Expr>> {
+    let ast::FunctionArguments::List(list) = &function.args else { return None };
+    let values = list.args.iter().map(|written| match written {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    values.collect()
+}
+
+/// The text that a constant is.
+fn text_of(expr: &ast::Expr) -> Option<&str> {
+    match bare(expr) {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), .. }) => Some(text),
+        _ => None,
+    }
 }
 
 fn number(value: usize) -> ast::Expr {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::{
-    ast,
+    ast::{self, VisitMut},
     dialect::GenericDialect,
     parser::{Parser, ParserError},
     tokenizer::{Token, TokenWithSpan, Tokenizer},
@@ -11,14 +11,21 @@ use datafusion_sql::sqlparser::{
 
 use super::{
     Declarations, Survey,
+    declarations::{Names, enclosed},
+    exclusions::split_frames,
+    folded,
+    forms::restate_forms,
     ignored::{refuse_ignored_syntax, refuse_misleading_tokens},
+    macros,
     params::bind_params,
     path_of,
     precedence::StandardPrecedence,
+    reshaping::reshape,
     rewrite::rewrite,
     separate_path,
     slashes::announce_divisors,
     survey::MAX_DEPTH,
+    wordings::reword,
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -64,19 +71,45 @@ pub fn parse_condition(sql: &str, declared: &Declarations) -> Result<(ast::Expr,
 /// The expression of one of the workflow's functions.
 pub(super) fn parse_body(sql: &str, declared: &Declarations) -> Result<(ast::Expr, Survey), Vec<SqlError>> {
     let mut syntax = parse(sql, "a function is one expression, without SELECT", Parser::parse_expr)?;
+    Survey::bound(&syntax)?;
+    restate_forms(&mut syntax)?;
     let survey = Survey::of(&syntax, declared)?;
     refuse_ignored_syntax(&syntax)?;
     restore_names(&mut syntax);
     Ok((syntax, survey))
 }
 
+/// One of Baton's own texts.
+pub(super) fn parse_template(sql: &str) -> ast::Expr {
+    parse(sql, "", Parser::parse_expr).expect("it is an expression")
+}
+
+/// The same, with these values in place of its names.
+pub(super) fn fill(sql: &str, values: &[(&str, &ast::Expr)]) -> ast::Expr {
+    enclosed(filled(parse_template(sql), values))
+}
+
+pub(super) fn fill_query(sql: &str, values: &[(&str, &ast::Expr)]) -> Box<ast::Query> {
+    filled(parse(sql, "", Parser::parse_query).expect("it is a query"), values)
+}
+
+fn filled<T: VisitMut>(mut syntax: T, values: &[(&str, &ast::Expr)]) -> T {
+    _ = syntax.visit(&mut Names(|path: &[ast::Ident]| {
+        Ok(values.iter().find(|(name, _)| *name == folded(&path[0])).map(|(_, value)| enclosed((*value).clone())))
+    }));
+    syntax
+}
+
 /// Puts in the functions and the parameters, and checks the result.
 fn complete(syntax: &mut (impl ast::Visit + ast::VisitMut), declared: &Declarations) -> Result<Survey, Vec<SqlError>> {
+    Survey::bound(syntax)?;
+    restate_forms(syntax)?;
     let mut survey = Survey::of(syntax, declared)?;
-    if declared.expand(syntax)? {
-        survey = Survey::of(syntax, declared)?;
+    if declared.expand(syntax)? | macros::expand(syntax)? | reshape(syntax)? {
+        survey = Survey::of_expanded(syntax, declared)?;
     }
     bind_params(syntax, &declared.params)?;
+    split_frames(syntax)?;
     refuse_ignored_syntax(syntax)?;
     restore_names(syntax);
     Ok(survey)
@@ -130,7 +163,7 @@ fn parse<T>(
     if most_open(&tokens) > MAX_OPEN || most_brackets_in_a_row(&tokens) > MAX_NESTING {
         return Err(vec![SqlError::too_large()]);
     }
-    refuse_misleading_tokens(sql, &tokens).map_err(|error| vec![error])?;
+    let tokens = refuse_misleading_tokens(sql, &tokens).and_then(|()| reword(tokens)).map_err(|error| vec![error])?;
     let tokens = announce_divisors(tokens);
     let mut parser =
         Parser::new(&StandardPrecedence).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);

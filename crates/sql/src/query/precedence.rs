@@ -10,7 +10,7 @@ use datafusion_sql::sqlparser::{
     tokenizer::Token,
 };
 
-use super::slashes::parse_divisor;
+use super::{lambdas::parse_lambda, slashes::parse_divisor};
 
 #[derive(Debug)]
 pub struct StandardPrecedence;
@@ -45,11 +45,17 @@ impl Dialect for StandardPrecedence {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         if let Some(divisor) = parse_divisor(parser, self.prec_value(Precedence::MulDivModOp) - 2) {
             return Some(divisor);
+        } else if let Some(lambda) = parse_lambda(parser) {
+            return Some(lambda);
         }
         parser.consume_token(&Token::Tilde).then(|| {
             let bits = parser.parse_subexpr(self.prec_value(Precedence::PgOther))?;
             Ok(Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits.into() })
         })
+    }
+
+    fn supports_order_by_all(&self) -> bool {
+        true
     }
 
     fn dialect(&self) -> TypeId {

@@ -3,14 +3,17 @@
 use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::{
-    ast::{self, VisitMut, VisitorMut},
+    ast::{self, Spanned, VisitMut, VisitorMut},
     dialect::GenericDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
     tokenizer::Token,
 };
 
-use super::{folded, folded_path};
+use super::{folded, folded_path, text_of};
+
+/// DuckDB's functions that read a path. Without options, they mean the path.
+const READERS: [&str; 6] = ["read_parquet", "parquet_scan", "read_csv", "read_csv_auto", "delta_scan", "iceberg_scan"];
 
 /// A query, and whether only its columns are asked for.
 pub(super) fn parse_question(parser: &mut Parser) -> Result<(Box<ast::Query>, bool), ParserError> {
@@ -52,6 +55,14 @@ impl VisitorMut for TableNames {
     type Break = ();
 
     fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<()> {
+        if let ast::TableFactor::Table { name, args, .. } = table
+            && READERS.contains(&&*folded_path(name))
+            && let Some([ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(only))]) =
+                args.as_ref().map(|it| &it.args[..])
+            && let Some(path) = text_of(only)
+        {
+            (*name, *args) = (vec![ast::Ident::with_quote_and_span('\'', only.span(), path)].into(), None);
+        }
         match table {
             ast::TableFactor::Table { name, alias: alias @ None, .. } => {
                 let own = folded_path(name);

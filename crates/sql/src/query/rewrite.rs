@@ -13,6 +13,7 @@ use super::{
     functions::REGISTRY,
     long_numbers::keep_digits,
     number,
+    overloads::choose_by_syntax,
     rows::pad_row,
     take,
     typing::hide_texts,
@@ -62,6 +63,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        choose_by_syntax(expr);
         hide_texts(expr);
         match expr {
             // To DataFusion `^` is exclusive or.
@@ -101,6 +103,13 @@ impl VisitorMut for Rewriter {
                     && let Some(parts) = read_interval(&text) =>
             {
                 *interval = with_parts(interval, parts);
+            }
+            // In a frame DataFusion takes only a text.
+            ast::Expr::Interval(ast::Interval { value, leading_field: Some(_), .. })
+                if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), span }) =
+                    &**value =>
+            {
+                **value = ast::Expr::Value(ast::Value::SingleQuotedString(digits.clone()).with_span(*span));
             }
             // In brackets DataFusion does not see the columns of an outer query.
             ast::Expr::Array(list) => {

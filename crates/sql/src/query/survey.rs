@@ -12,6 +12,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Composite, Declarations, folded, folded_path,
     functions::{REGISTRY, SERIES, rule_function_named},
+    macros,
     predict::{Output, model_of},
 };
 use crate::sql_error::{SqlError, suggest};
@@ -52,7 +53,20 @@ pub struct Survey {
 
 impl Survey {
     pub fn of(syntax: &impl Visit, declared: &Declarations) -> Result<Self, Vec<SqlError>> {
-        let mut surveyor = Surveyor { declared: Some(declared), ..Surveyor::default() };
+        Self::by(Surveyor { declared: Some(declared), ..Surveyor::default() }, syntax)
+    }
+
+    /// The same once all functions and macros are replaced. A name is then SQL's, also if the workflow has it too.
+    pub fn of_expanded(syntax: &impl Visit, declared: &Declarations) -> Result<Self, Vec<SqlError>> {
+        Self::by(Surveyor { declared: Some(declared), is_expanded: true, ..Surveyor::default() }, syntax)
+    }
+
+    /// Refuses only what is too large.
+    pub fn bound(syntax: &impl Visit) -> Result<(), Vec<SqlError>> {
+        syntax.visit(&mut Surveyor::default()).continue_value().ok_or_else(|| vec![SqlError::too_large()])
+    }
+
+    fn by(mut surveyor: Surveyor, syntax: &impl Visit) -> Result<Self, Vec<SqlError>> {
         if syntax.visit(&mut surveyor).is_break() {
             return Err(vec![SqlError::too_large()]);
         }
@@ -63,6 +77,7 @@ impl Survey {
 #[derive(Default)]
 struct Surveyor<'a> {
     declared: Option<&'a Declarations>,
+    is_expanded: bool,
     survey: Survey,
     sql_errors: Vec<SqlError>,
     queries: Vec<Enclosing>,
@@ -127,9 +142,6 @@ impl Visitor for Surveyor<'_> {
 
     fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
         match table {
-            ast::TableFactor::Table { sample: Some(_), .. } | ast::TableFactor::Derived { sample: Some(_), .. } => {
-                self.sql_errors.push(SqlError::unrepeatable("TABLESAMPLE").near("tablesample"));
-            }
             ast::TableFactor::Table { name, args: None, .. } => {
                 let mention =
                     Mention { name: folded_path(name), span: name.span(), is_path: super::question::is_path(name) };
@@ -149,6 +161,7 @@ impl Visitor for Surveyor<'_> {
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
         let checked = match expr {
+            _ if self.declared.is_none() => Ok(()),
             ast::Expr::Function(function) => self.function(function).map_err(|it| it.at(function.name.span())),
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), span }) => {
                 self.variable(name, *span)
@@ -202,7 +215,9 @@ impl Surveyor<'_> {
     fn function(&mut self, function: &ast::Function) -> Result<(), SqlError> {
         let name = folded_path(&function.name);
         let own = || self.declared.into_iter().flat_map(Declarations::functions).map(|it| it.name.as_str());
-        if rule_function_named(&name).is_some() {
+        if !self.is_expanded && (own().any(|own| own == name) || macros::is_called(function)) {
+            return Ok(());
+        } else if rule_function_named(&name).is_some() {
             let hint = format!("write `{name}(rules)`, where `rules` is a state table");
             let table =
                 rule_set_of(function).ok_or_else(|| SqlError::new(format!("`{name}` takes a rule set"), hint))?;
@@ -221,9 +236,8 @@ impl Surveyor<'_> {
             let mention = Mention { name: folded(model), span: model.span, is_path: false };
             self.survey.models_by_name.extend(features.is_empty().then(|| mention.clone()));
             self.survey.models.push(mention);
-        } else if let Some(scalar) = REGISTRY.scalars.get(&name) {
-            // The version names the processor's architecture.
-            if scalar.signature().volatility != Volatility::Immutable || name == "version" {
+        } else if REGISTRY.scalars.contains_key(&name) {
+            if !is_accepted(&name) {
                 return Err(SqlError::unrepeatable(&name));
             }
             if function.over.is_some() || function.filter.is_some() {
@@ -235,21 +249,36 @@ impl Surveyor<'_> {
             }
         } else if let Some(composite) = Composite::named(&name) {
             composite.check(function)?;
-        } else if let Some(aggregate) = REGISTRY.aggregates.get(&name) {
-            if AggregateFunction::named(aggregate.name()).is_none() && name != "grouping" {
+        } else if REGISTRY.aggregates.contains_key(&name) {
+            if !is_accepted(&name) {
                 return Err(SqlError::unknown_aggregate(&name));
             }
             check_wildcard(function, &name)?;
-        } else if !["unnest", "make_map"].into_iter().chain(own()).any(|known| known == name)
-            && function.args != ast::FunctionArguments::None
-        {
-            let meant = crate::sql_error::closest(&name, &Vec::from_iter(REGISTRY.names().chain(own())));
+        } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
+            let meant = crate::sql_error::closest(
+                &name,
+                &Vec::from_iter(REGISTRY.names().filter(|it| is_accepted(it)).chain(macros::names()).chain(own())),
+            );
             let hint = meant.map(|meant| format!("did you mean `{meant}`?"));
             let hint = crate::dialects::instead_of(&name).or(hint);
-            let hint = hint.unwrap_or("the functions are those of DataFusion; see docs/sql.md".into());
+            let hint = hint.unwrap_or("docs/functions.md lists the functions".into());
             return Err(SqlError::new(format!("there is no function `{name}`"), hint));
         }
         Ok(())
+    }
+}
+
+/// Some functions are known only so that they can be refused.
+fn is_accepted(name: &str) -> bool {
+    match (REGISTRY.scalars.get(name), REGISTRY.aggregates.get(name)) {
+        // The version names the processor's architecture.
+        (Some(scalar), _) => scalar.signature().volatility == Volatility::Immutable && name != "version",
+        (_, Some(aggregate)) if !REGISTRY.windows.contains_key(name) => {
+            AggregateFunction::named(aggregate.name()).is_some()
+                || Composite::named(name).is_some()
+                || name == "grouping"
+        }
+        _ => true,
     }
 }
 

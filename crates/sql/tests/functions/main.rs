@@ -74,6 +74,13 @@ fn list_functions() {
 }
 
 #[test]
+fn own_functions() {
+    // These take any arguments, which they read as `hash` does.
+    let own = baton_scalars::all().filter(|function| !function.name().starts_with("random_"));
+    sweep(own.flat_map(|function| calls_of(&function)).step_by(2));
+}
+
+#[test]
 fn operators_and_casts() {
     let casts = KINDS.iter().map(|to| to.maker.replace('#', "#0"));
     let casts = casts.flat_map(|cast| [cast.replace("CAST", "TRY_CAST").replace("arrow_cast", "arrow_try_cast"), cast]);

@@ -13,10 +13,26 @@ use super::{
 };
 use crate::{
     query::{
-        call, folded, folded_path, functions::rule_function_named, parts::spans_rows, quoted, survey::rule_set_of,
+        argument, call, folded, folded_path, functions::rule_function_named, parts::spans_rows, quoted,
+        survey::rule_set_of,
     },
     sql_error::SqlError,
 };
+
+fn misplaced_lambda() -> SqlError {
+    SqlError::new("a lambda function cannot stand here", "give it to `list_transform`, `list_filter` or `list_reduce`")
+}
+
+/// `hash(*)`.
+fn spell_out_row(function: &mut ast::Function, scope: Scope) {
+    if let ast::FunctionArguments::List(list) = &mut function.args
+        && list.args == [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]
+        && folded_path(&function.name) == "hash"
+    {
+        let columns = scope.nearest_columns().iter().filter(|column| column.is_bare);
+        list.args = columns.map(|column| argument(column.reference(function.name.span()))).collect();
+    }
+}
 
 impl Resolver<'_> {
     /// Binds the names of each expression in `syntax`.
@@ -26,9 +42,13 @@ impl Resolver<'_> {
     }
 
     fn name(&mut self, path: &[Ident], scope: Scope) -> ast::Expr {
-        match scope.find(path) {
+        let found = scope.find(path).and_then(|found| {
+            found.item.map(|item| self.copies.copy(&item.value)).transpose()?;
+            Ok(found)
+        });
+        match found {
             Ok(found) => {
-                found.column.inspect(|column| self.meet(column.structs));
+                found.column.or(found.item.map(|item| &item.output)).inspect(|column| self.meet(column.structs));
                 with_fields(found.value, &path[found.parts..])
             }
             Err(sql_error) => {
@@ -94,7 +114,7 @@ impl VisitorMut for Walk<'_, '_, '_> {
         self.resolver.structs_met += usize::from(makes_struct(expr));
         match expr {
             ast::Expr::Lambda(_) => {
-                return ControlFlow::Break(SqlError::unsupported("a lambda function").at(expr.span()));
+                return ControlFlow::Break(misplaced_lambda().at(expr.span()));
             }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
@@ -113,6 +133,7 @@ impl VisitorMut for Walk<'_, '_, '_> {
             *expr = self.resolver.name(path, self.scope());
         } else if let ast::Expr::Function(function) = expr {
             self.resolver.add_features(function, self.scope);
+            spell_out_row(function, self.scope);
         }
         ControlFlow::Continue(())
     }

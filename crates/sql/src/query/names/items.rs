@@ -42,7 +42,8 @@ impl Resolver<'_> {
         for (position, item) in list.into_iter().enumerate() {
             match item {
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    items.push(self.item(expr, Some(folded(&alias)), scope)?)
+                    let item = self.item(expr, Some(folded(&alias)), scope.after(&items))?;
+                    items.push(item);
                 }
                 // A computed item is called as it is written. Repeats, as in `SELECT id, 0, 0`, also get their position.
                 SelectItem::UnnamedExpr(expr) => {
@@ -50,7 +51,8 @@ impl Resolver<'_> {
                         text if !texts.insert(text.clone()) => Some(format!("{text}:{}", position + 1)),
                         text => path_of(bare(&expr)).is_none().then_some(text),
                     };
-                    items.push(self.item(expr, name, scope)?);
+                    let item = self.item(expr, name, scope.after(&items))?;
+                    items.push(item);
                 }
                 SelectItem::Wildcard(options) if columns.is_empty() => {
                     let sql_error = SqlError::new("`*` has no columns here", "add a FROM");
@@ -119,9 +121,6 @@ impl Resolver<'_> {
         scope: Scope,
     ) -> Result<Vec<Item>> {
         let span = options.wildcard_token.0.span;
-        if options.opt_rename.is_some() {
-            return Err(SqlError::unsupported("`* RENAME`").at(span));
-        }
         let mut excluded: Vec<Vec<Ident>> = match options.opt_exclude {
             Some(ast::ExcludeSelectItem::Single(name)) => vec![parts_of(name)],
             Some(ast::ExcludeSelectItem::Multiple(names)) => names.into_iter().map(parts_of).collect(),
@@ -143,6 +142,17 @@ impl Resolver<'_> {
                 [_] => return Err(SqlError::new(format!("`{name}` is replaced twice"), "replace it once").at(span)),
                 _ => return Err(SqlError::ambiguous_column(&name).at(span)),
             }
+        }
+        let renamed = match options.opt_rename {
+            Some(ast::RenameSelectItem::Single(one)) => vec![one],
+            Some(ast::RenameSelectItem::Multiple(all)) => all,
+            None => vec![],
+        };
+        for ast::IdentWithAlias { ident, alias } in renamed {
+            let [at] = matching(&columns, std::slice::from_ref(&ident))?[..] else {
+                return Err(SqlError::ambiguous_column(&folded(&ident)).at(ident.span));
+            };
+            (items[at].output.name, items[at].output.table) = (folded(&alias), None);
         }
         Ok(items)
     }

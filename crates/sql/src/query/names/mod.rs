@@ -29,8 +29,11 @@ pub use self::{
     sets::SetOperation,
     syntax::alias,
 };
-use super::{folded, predict::Models, quoted, slashes::Repeats};
+use super::{declarations::Room, folded, predict::Models, quoted, slashes::Repeats};
 use crate::{sql_error::SqlError, unique::Marks};
+
+/// Of the parts of expressions that using items again may add to a query.
+const MAX_COPIED_PARTS: usize = 200_000;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -80,6 +83,7 @@ pub fn resolve(
         marks: Marks::default(),
         unnamed_tables: 0,
         structs_met: 0,
+        copies: Room(MAX_COPIED_PARTS),
         resolved: Resolved::default(),
         sql_errors: vec![],
     };
@@ -99,6 +103,8 @@ struct Resolver<'a> {
     unnamed_tables: usize,
     /// How often an expression has named or made a value with a struct in it.
     structs_met: usize,
+    /// For the items that are used again.
+    copies: Room,
     resolved: Resolved,
     /// The errors after which the work goes on, so that they are reported together.
     sql_errors: Vec<SqlError>,

@@ -75,6 +75,8 @@ pub struct Scope<'a> {
     columns: &'a [Column],
     /// The select list, in the clauses that see it.
     items: &'a [Item],
+    /// The items that a select list or a `WHERE` may use again, by a name that no column of any query has.
+    earlier: &'a [Item],
     pub clause: Clause,
     /// The keys of the `GROUP BY` that the sort key at hand is made of.
     pub group_keys: &'a [ast::Expr],
@@ -97,25 +99,35 @@ pub struct Found<'a> {
     pub value: ast::Expr,
     /// The column, unless it is a computed item.
     pub column: Option<&'a Column>,
+    /// The item whose expression it is a copy of.
+    pub item: Option<&'a Item>,
     /// How many parts name it. The rest are fields.
     pub parts: usize,
 }
 
 impl<'a> Scope<'a> {
     pub fn new(columns: &'a [Column], outer: Option<&'a Scope<'a>>) -> Self {
-        Self { columns, items: &[], clause: Clause::Plain, group_keys: &[], outer }
+        Self { columns, items: &[], earlier: &[], clause: Clause::Plain, group_keys: &[], outer }
     }
 
     pub fn with_items(self, items: &'a [Item], clause: Clause) -> Self {
         Self { items, clause, ..self }
     }
 
+    pub fn after(self, earlier: &'a [Item]) -> Self {
+        Self { earlier, ..self }
+    }
+
     /// The innermost query that has the name decides. `a.b` is the column of a table or the field of a struct. A column
     /// `a` that [cannot be a struct](super::structs) hides no table `a`.
     pub fn find(self, path: &[Ident]) -> Result<Found<'a>> {
         let span = Span::union_iter(path.iter().map(|part| part.span));
-        let of_column =
-            |column: &'a Column, parts| Found { value: column.reference(span), column: Some(column), parts };
+        let of_column = |column: &'a Column, parts| Found {
+            value: column.reference(span),
+            column: Some(column),
+            item: None,
+            parts,
+        };
         let names: Vec<_> = path.iter().map(folded).collect();
         if let [first, second, ..] = &names[..] {
             let has_fields = |it: &Column| it.structs == Structs::Possibly && it.is_bare && it.name == *first;
@@ -134,13 +146,20 @@ impl<'a> Scope<'a> {
                 Some(Meaning::Column(column)) => return Ok(of_column(column, 1)),
                 Some(Meaning::Item(item)) => {
                     let value = scope.item_value(item, depth > 0).map_err(|sql_error| sql_error.at(span))?;
-                    return Ok(Found { value, column: None, parts: 1 });
+                    return Ok(Found { value, column: None, item: None, parts: 1 });
                 }
                 None => {}
             }
         }
+        for (depth, scope) in self.chain().enumerate() {
+            if let Some(at) = scope.with_items(scope.earlier, Clause::Plain).find_item(&path[0])? {
+                let item = &scope.earlier[at];
+                let value = scope.item_value(item, depth > 0).map_err(|sql_error| sql_error.at(span))?;
+                return Ok(Found { value, column: None, item: Some(item), parts: 1 });
+            }
+        }
         let known: Vec<_> = self.chain().flat_map(|scope| scope.columns).map(|column| &*column.name).collect();
-        let known = known.into_iter().chain(self.items.iter().map(|item| &*item.output.name));
+        let known = known.into_iter().chain(self.items.iter().chain(self.earlier).map(|item| &*item.output.name));
         Err(SqlError::unknown_column(&names.join("."), &names[names.len() - 1], known).at(span))
     }
 

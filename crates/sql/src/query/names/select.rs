@@ -33,7 +33,7 @@ impl Resolver<'_> {
             select.flavor = ast::SelectFlavor::Standard;
         }
         let items = self.items(std::mem::take(&mut select.projection), &columns, scope)?;
-        self.expressions(&mut select.selection, scope)?;
+        self.expressions(&mut select.selection, scope.after(&items))?;
         self.expressions(&mut select.named_window, scope.with_items(&items, Clause::Plain))?;
         // DataFusion would expand a window that uses itself without end.
         if Parts::of(&select.named_window).has_window {
@@ -74,6 +74,12 @@ impl Resolver<'_> {
                     None => self.expressions(key, scope)?,
                 }
             }
+        }
+        if let Some(kind) = order_by.as_deref_mut().map(|order_by| &mut order_by.kind)
+            && let ast::OrderByKind::All(options) = kind
+        {
+            let key = |at| ast::OrderByExpr { expr: number(at), options: options.clone(), with_fill: None };
+            *kind = ast::OrderByKind::Expressions((1..=items.len()).map(key).collect());
         }
         let keys = match order_by.as_deref_mut().map(|order_by| &mut order_by.kind) {
             Some(ast::OrderByKind::Expressions(keys)) => keys.iter_mut().map(|key| &mut key.expr).collect(),

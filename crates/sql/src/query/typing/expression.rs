@@ -29,6 +29,7 @@ use crate::{
     query::{
         FIRST,
         long_numbers::{beside_floats, unpadded},
+        overloads::OfTextOrList,
         slashes::Divisor,
         time_units::is_comparison,
     },
@@ -106,6 +107,17 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
         Expr::ScalarFunction(call) if call.name() == UNTYPED && operands.len() == 1 => return Ok(operands.remove(0)),
         // DataFusion's own makes floats of decimals, and texts of numbers.
         Expr::ScalarFunction(call) if call.name() == "nvl" && operands.len() == 2 => call.func = coalesce(),
+        Expr::ScalarFunction(call)
+            if let Some(meant) = operands.first().and_then(|it| OfTextOrList::choice(&call.func, &it.data_type)) =>
+        {
+            let is_unsigned = meant.name() == "array_length";
+            call.func = meant;
+            let mut result = of_operands(outline, operands, schema)?;
+            if is_unsigned {
+                result.cast(DataType::Int64);
+            }
+            return Ok(result);
+        }
         _ => {}
     }
     let wanted = prepare(&mut outline, &mut operands, schema)?;

@@ -1,0 +1,40 @@
+//! The scalar functions that DuckDB has and DataFusion lacks, with DuckDB's names and values; and `hash` and the random
+//! draws, whose values are Baton's own.
+//!
+//! Each module has one kind, in a constant `FUNCTIONS`. A row's result depends on that row alone, and a constant is read
+//! just as a column is. A function that is only another wording of others is not here, but in `sql/src/query/macros.sql`.
+
+mod arguments;
+mod dates;
+mod draws;
+mod function;
+mod hash;
+mod json;
+mod numbers;
+mod printf;
+mod regexes;
+mod similarity;
+mod texts;
+mod time_formats;
+
+use datafusion_expr::ScalarUDF;
+pub use function::{EXPECTS, Scalar};
+pub use json::has_wildcard;
+pub use time_formats::reads_an_offset;
+
+/// Every function.
+pub fn all() -> impl Iterator<Item = ScalarUDF> {
+    let kinds = [
+        dates::FUNCTIONS,
+        draws::FUNCTIONS,
+        hash::FUNCTIONS,
+        json::FUNCTIONS,
+        numbers::FUNCTIONS,
+        printf::FUNCTIONS,
+        regexes::FUNCTIONS,
+        similarity::FUNCTIONS,
+        texts::FUNCTIONS,
+        time_formats::FUNCTIONS,
+    ];
+    kinds.into_iter().flatten().map(|&function| function.into())
+}

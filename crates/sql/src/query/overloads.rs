@@ -1,0 +1,113 @@
+//! Calls that are of another function, by the type or the value of an argument.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion_common::Result;
+use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+use datafusion_sql::sqlparser::ast::{self, Ident, Spanned};
+
+use super::{argument, bare, call, folded_path, take, text_of, values_of};
+
+/// Their result is JSON already, and is not quoted inside other JSON.
+const GIVE_JSON: [&str; 5] = ["json_extract", "json_value", "to_json", "json_object", "json_array"];
+
+/// A function of texts whose name is also that of one of lists. The choice of types puts the one in its place.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct OfTextOrList {
+    of_text: Arc<ScalarUDF>,
+    of_list: Arc<ScalarUDF>,
+    signature: Signature,
+}
+
+impl OfTextOrList {
+    pub fn new(of_text: Arc<ScalarUDF>, of_list: Arc<ScalarUDF>) -> Self {
+        Self { of_text, of_list, signature: Signature::variadic_any(Volatility::Immutable) }
+    }
+
+    /// The function that is meant, if `function` is one of these.
+    pub fn choice(function: &ScalarUDF, first: &DataType) -> Option<Arc<ScalarUDF>> {
+        let own = function.inner().downcast_ref::<Self>()?;
+        Some(if first.is_list() { &own.of_list } else { &own.of_text }.clone())
+    }
+}
+
+impl ScalarUDFImpl for OfTextOrList {
+    fn name(&self) -> &str {
+        self.of_text.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(match self.of_text.return_type(&[DataType::Utf8])? {
+            length if length.is_integer() && arguments[0].is_list() => DataType::Int64,
+            other => other,
+        })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.of_text.invoke_with_args(call)
+    }
+}
+
+/// JSON's operators and its type become calls, and a constant that decides a result's type chooses the function.
+pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
+    use ast::BinaryOperator::{Arrow, LongArrow};
+    let called = |name, values: Vec<_>| call(Ident::new(name), values.into_iter().map(argument).collect());
+    match expr {
+        ast::Expr::BinaryOp { left, op: op @ (Arrow | LongArrow), right } => {
+            *expr = called(
+                if *op == Arrow { "json_extract" } else { "json_extract_string" },
+                vec![take(left), take(right)],
+            );
+        }
+        ast::Expr::Cast {
+            kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+            expr: text,
+            data_type: ast::DataType::JSON,
+            ..
+        } => {
+            *expr =
+                called("json_extract", vec![take(text), ast::Expr::value(ast::Value::SingleQuotedString("$".into()))]);
+        }
+        _ => {}
+    }
+    let ast::Expr::Function(function) = expr else { return };
+    let (name, second) = (folded_path(&function.name), values_of(function).and_then(|it| it.get(1).copied()));
+    let suffix = match &*name {
+        "json_extract" | "json_extract_string" if second.and_then(text_of).is_some_and(baton_scalars::has_wildcard) => {
+            "all"
+        }
+        "strptime" | "try_strptime" if second.is_some_and(has_offset) => "tz",
+        "to_json"
+            if let Some([only]) = values_of(function).as_deref()
+                && gives_json(only) =>
+        {
+            return *expr = (*only).clone();
+        }
+        "json_object" | "json_array" if let ast::FunctionArguments::List(list) = &mut function.args => {
+            let step = 1 + usize::from(name == "json_object");
+            for value in list.args.iter_mut().skip(step - 1).step_by(step) {
+                if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) = value
+                    && !gives_json(value)
+                {
+                    *value = called("to_json", vec![take(value)]);
+                }
+            }
+            return;
+        }
+        _ => return,
+    };
+    function.name = vec![Ident::with_span(function.name.span(), format!("{name}_{suffix}"))].into();
+}
+
+fn has_offset(formats: &ast::Expr) -> bool {
+    super::parts::any_part(formats, |part| text_of(part).is_some_and(baton_scalars::reads_an_offset))
+}
+
+fn gives_json(value: &ast::Expr) -> bool {
+    matches!(bare(value), ast::Expr::Function(function) if GIVE_JSON.contains(&&*folded_path(&function.name)))
+}

@@ -1,0 +1,21 @@
+@name = 'MARTHA' ; 'Müller' ; 'two wrods' ; '' ; repeat('ab c', 40)
+@pattern = '[a-z]+' ; '([A-Za-z])([0-9])?' ; 'x*' ; '' ; p
+@json = (['{"a": {"b": [1, 2.50, "x\"y"], "c": null}, "d": "é\u00e9"}', '[1, {"a": 1e2}]', '"a"', ' {"a": true, "a": 2} ', '{}', '-7'])[id + 1]
+
+{{jaro_similarity ; jaro_winkler_similarity ; damerau_levenshtein ; editdist3 ; jaccard}}({{s ; repeat(s || 'ba', 25)}}, {{p ; reverse(s) ; @name}}) -- as DuckDB
+{{hamming(s, upper(s)) ; mismatches(p, 'a') ; jaro_winkler_similarity(s, 'A123', 0.9)}} -- as DuckDB
+{{strip_accents ; nfc_normalize ; len ; strlen ; lcase ; ucase ; unicode ; ord ; regexp_escape}}({{s ; p || 'Núñez Øre é'}}) -- as DuckDB
+{{prefix ; suffix ; string_split ; split ; str_split}}(s, {{p ; ',' ; '' ; NULL}}) -- as DuckDB
+{{regexp_extract ; regexp_extract_all ; regexp_matches ; regexp_full_match ; regexp_split_to_array}}(s, @pattern) -- as DuckDB
+{{regexp_extract ; regexp_extract_all}}(s, '([a-z])([0-9])?', {{1 ; 2 ; 1, 'i'}}) -- as DuckDB
+{{regexp_matches ; regexp_full_match ; string_split_regex ; str_split_regex}}(s, 'a.*', 'i') -- as DuckDB
+regexp_extract(s, '(') -- refused: has a bad pattern '\(': unclosed group
+printf({{'%05d|%-4s|%+d|%x', i, p, k, b ; '%8.2f %e %g%%', x, x, x ; '%,d %s %.1f', n, ok, m ; 'none'}}) -- as DuckDB
+format({{'{} {} {}', i, x, s ; '{1:>6}|{0:.2f}|{2:,}|{2:09d}', x, p, n ; '{:*^7} {}', p, d}}) -- as DuckDB
+
+{{json_extract ; json_extract_string ; json_value ; json_exists ; json_type ; json_array_length ; json_keys}}(@json, {{'$' ; 'a' ; '$.a.b' ; '$.a.b[1]' ; '$.a.b[#-1]' ; '$.a.c' ; '/1/a' ; '$."d"'}}) -- as DuckDB
+@json {{-> 'a' ->> 'b' ; -> 1 ; ->> -1 ; ->> '$.a.b[*]' ; -> '$.*' ; ::JSON ->> 'd'}}
+{{json ; json_valid ; json_type ; json_keys ; json_array_length}}({{@json ; digits}}) -- as DuckDB
+{{json_extract_path ; json_extract_path_text}}(@json, 'd') -- as DuckDB
+{{to_json ; json_quote}}({{s ; i ; x ; m ; ok ; d ; l}}) -- as DuckDB
+{{row_to_json(struct_pack(a := i, b := words)) ; array_to_json(l) ; json_object('s', s, 'in', json_array(i, NULL, @json -> 'a'))}} -- as DuckDB
