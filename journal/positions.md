@@ -19,6 +19,11 @@ But a number depends on which rows share a lane, and that changes between epochs
 | The version that numbers its groups holds only their keys, if those are few, and no computed arguments | `factors` | 78 | 53 | 12.1 s (11.6 to 12.9), 12.8 s (9.7 to 12.9) |
 | | `credibility` | 40 | 33 | 5.7 s, 5.7 s |
 
+## Prepared rows that are looked up
+
+`rings` with a million providers, whose ids are computed, got a plan in which the policies' risks look their links up. Only a join's probing side stayed fixed, so each version hashed and sent
+five million groups anew. Pricing a sorted probe as a gather did not change that plan. Now the prepared rows that fixed keys find are fixed too, so either plan numbers its groups once: 15.3 s and not 36.4, in single runs.
+
 ## Clustering by a key with many values
 
 A scattered table is clustered within each split, which here has 125,000 rows. That gives runs of 12 rows for 10,000 providers, and none for 26,000 diagnoses.
@@ -36,3 +41,4 @@ These single runs hardly leave the noise. With an input that was sorted by diagn
 ## Wrong guesses
 
 - That `upcoding` was slow for its keys of text. Its plan had indexed the claims, and looked the tariff up in them: see [large carried tables](large-carried-tables.md).
+- That prefetching would help a gather or a scatter over millions of groups. In C, with huge pages, a scatter takes 3.8 ns for a million groups and 4.6 for four million, and a gather 3.4 and 4.1. Prefetching changed neither.

@@ -76,6 +76,9 @@ impl FixedJoinSpec {
         iteration: &Iteration,
     ) -> Option<Found> {
         let (lineage, keys) = (self.left_key.lineage(left)?, Keys::all(&index.keys));
+        if self.is_lasting {
+            index.rows.columns().iter().for_each(Column::fix);
+        }
         if index.is_quick_for(lineage.bases()) {
             return None;
         }

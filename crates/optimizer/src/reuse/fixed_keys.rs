@@ -1,13 +1,14 @@
 //! Finds the aggregates, joins and exchanges whose keys are the same in every version.
 //!
 //! The columns of a prepared table are fixed, and so are usually the keys of a carried table and what its update passes on. They stay fixed through
-//! filters and on the probing side of joins. An aggregate with fixed keys gives fixed keys again, and an exchange passes
+//! filters and on the probing side of joins, and so do the prepared rows that fixed keys find. An aggregate with fixed keys gives fixed keys again, and an exchange passes
 //! them on, so the property can hold all the way round the loop.
 
 use std::collections::BTreeMap;
 
 use baton_plan::{
-    Aggregation, Edge, Expr, Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, TableId, Target, columns_of,
+    Aggregation, Edge, Expr, JoinKind, Operator, Pipe, Placement, Plan, Role, Route, Scope, Source, TableId, Target,
+    columns_of,
 };
 
 use super::{Marked, joined, passed_on};
@@ -92,7 +93,12 @@ impl Finder<'_> {
                     _ => self.of_table(*table),
                 };
                 reuse.has_fixed_keys = is_fixed_key(&left, fixed) && is_fixed_key(&right, &of_right);
-                joined(join, fixed, width)
+                let mut result = joined(join, fixed, width);
+                let is_prepared = self.plan.tables[*table].scope == Scope::Once;
+                if reuse.has_fixed_keys && is_prepared && join.kind == JoinKind::Inner {
+                    result.extend(of_right.iter().map(|column| width + column));
+                }
+                result
             }
             Operator::Aggregate(aggregation)
             | Operator::PartialAggregate(aggregation)
