@@ -38,6 +38,16 @@ A scattered table is clustered within each split, which here has 125,000 rows. T
 These single runs hardly leave the noise. With an input that was sorted by diagnosis across each quarter of its rows, `factors` took 8.8 s and not 12.2. That takes an exchange between splits, which costs about
 100 ns a row, for 11 ns in each of 30 iterations, and it would end the keeping of a table by splits. It may pay once runs of 128 rows or more are added up in registers. Measure again then.
 
+## Against C
+
+The aim was 1.5 times, and it is missed. These are nanoseconds a claim and an iteration, from the difference of single runs of 6 and of 36 iterations, with the first vector programs. The host
+had ten times as much work as cores, and some crates were built with little optimization, so they are upper bounds.
+
+| | `rings` | `bayes` | `mean_score` | `factors` |
+| --- | --- | --- | --- | --- |
+| Baton | 10.7 | 16.2 | 16.5 | 36.2 |
+| C | 3.1 | 6.2 | 2.2 | 5.1, from an earlier sitting |
+
 ## Wrong guesses
 
 - That `upcoding` was slow for its keys of text. Its plan had indexed the claims, and looked the tariff up in them: see [large carried tables](large-carried-tables.md).
