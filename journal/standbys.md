@@ -22,3 +22,46 @@ One pure function (`target/policy.rs`) decides for a stop, a drain, a return, ne
 | Leavers are members of the standby, without a share | Every worker of an epoch must own a shard, and a scattered table is named by its group. So a donor serves rows by their cache key from the running epoch, and a coordinator that leaves first hands the run over. |
 | The standby becomes the epoch | Its fence would enter the record, and carried tables would need restoring in the middle of an epoch. |
 
+## Figures
+
+The benchmark of churn, on 8 machines of one core. Each figure is one run's time against its own build's calm run, and every digest was the calm run's. The host had three times as many busy threads as cores,
+the new build was only partly optimized (its calm runs took 1.2 to 1.6 times as long), and the two builds were not run in turns. The faults' times follow the calm run's, so the slower build had longer notices.
+In brackets is the part of the run that was saved within three times the calm run's length.
+
+| | upgrade, before | now | starved, before | now | a death, before | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `calibrate` | over 3 (0 of 80) | over 3 (0 of 80) | 1.10 | 1.04, 1.26 | 1.05 | |
+| `logistic` | over 3 (6 of 30) | 2.01, 2.14, 2.14 | 1.19 | 1.02, 1.13 | 1.21 | 1.15 |
+| `rings` | over 3 (0 of 40) | over 3 (21 and 27 of 40) | 1.76 | 1.56, 1.62 | 1.25 | 1.35 |
+| `shuffle` | 1.88 | 1.88, 2.12, 2.45 | 1.84 | 1.53 | 1.09 | 1.12 |
+
+On 16 machines that shared the 8 cores, `calibrate` took 2.11 under the upgrade. Once the host had 14 busy threads for each core, it, `logistic` and `rings` were all over 3 there, and `shuffle` at 2.08.
+**The aims, 1.5 and 1.8 for an upgrade, are missed.** The whole day, wandering slowness, and the cost to a calm or a small run were not measured.
+
+A switch that a standby has prepared reads nothing, and its epoch is in the loop 15 to 50 ms after the last has ended. The longest gap between two saves was still 1.3 to 2.3 s, for the reasons [below](#what-is-left).
+
+| change | what it did by itself |
+| --- | --- |
+| the standby | `logistic` went from over 3 to 2.14. |
+| A young epoch begins anew without a leaver, once one has been killed before it was relieved. | `rings` first saved after 12.6 s, against 29.5. With no shares evened and no back-off at that switch, and the next row too, it was 6.8 s. |
+| A worker that joins takes the home of one that leaves. | A step of the upgrade copies 34 parts of `rings`, against 60. |
+| Spilled rows return. | Once the faults were over, `calibrate` ended within 12 s, against 59. A recovery had also been limited to doing without a quarter of its workers, and not half. |
+| Shares move with three shards each, and not only with four. | Starved `shuffle`: 1.53, against 1.78 and 1.85. |
+| A copied batch is encoded into a buffer of its size. | About a fifth less of the giver's time in a profile. The copy took as long. |
+| A stop with notice is forgiven. | Before, the second round of an upgrade left every machine out in turn, and `logistic` ended on 4 of 8. |
+
+## Wrong guesses
+
+- We expected the notice to be enough. But a recovery begins at a kill, just before the next notice, so it uses that notice up, and the next leaver is lost too. A run that has once fallen behind stays behind.
+  Hence the rule for young epochs. It cannot be the general one: where notices are long, an epoch should ride them out.
+- Doing without half of the workers, rather than wait for a newcomer's replicated tables, made the others spill. Spilled rows turned skipping off, those workers seemed slow, and shares moved five times in vain.
+- A worker that exits as soon as it is in no epoch is gone before the next epoch reaches it. A fixed wait did not do either: the simulator found slow hubs. It now goes by the run's record.
+
+## What is left
+
+- **The first versions of an epoch are dear.** `rings` numbers its groups and sends its fixed columns again: 0.9 s for two versions that later take 0.13 s each. A newcomer to `calibrate` has no boxes, and a worker that gives a split away loses its own.
+  To keep those across epochs would not do, as the loop waits for the newcomer. The standby would have to rehearse a version.
+- **A copy goes at 0.5 GB/s** even with idle cores, with the giver's core 40% busy. A chunk waits for a thread on both workers. A share of `calibrate` takes 1.2 s, which is about all of the notice here.
+- A recovery still waits 0.6 s while a newcomer copies replicated tables, if more than a quarter of the workers are missing or memory is short. Workers that came by a standby lack those that only the work before the loop needs.
+- A lost shard still makes every worker scan again. Carried tables are restored at each switch. Cached columns do not outlive a build.
+- A starved machine keeps a smaller share, and is not left out, so every exchange still waits for its next waking moment.

@@ -285,3 +285,29 @@ impl Memory {
         Stored::of_part(part, spill_buffers)
     }
 }
+
+#[cfg(test)]
+#[tokio::test]
+async fn spilled_rows_come_back_once_there_is_room() {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (host, _) = Host::real(dir.path(), listener, 1, None).unwrap();
+    let (memory, keeping) = (Memory::new(&host, 8 << 30, CacheBudgets::default()), Keeping::PREPARED);
+    let values = Vec::from_iter((0..1000).map(f64::from));
+    let batch = Batch::new(vec![Column::from_floats(values.clone(), None)], values.len());
+    let other_rows = memory.count(memory.table_bytes() as usize);
+    let buffer = memory.buffer(batch, keeping);
+    let part = Stored::new(Arc::new(arrow::datatypes::Schema::empty()), vec![buffer.clone()]);
+    assert!(!memory.make_room_to_unspill(part.bytes(), part.bytes(), keeping));
+    assert!(memory.unspill(&buffer, keeping).is_none() && part.resident().is_none());
+
+    drop(other_rows);
+    assert!(!memory.make_room_to_unspill(part.bytes(), memory.table_bytes() as usize, keeping));
+    assert!(memory.make_room_to_unspill(part.bytes(), part.bytes(), keeping));
+    memory.unspill(&buffer, keeping).unwrap();
+    part.reassemble();
+    assert_eq!(part.resident().unwrap().batches()[0].column(0).floats().unwrap().to_vec(), values);
+    assert_eq!(memory.held_bytes(), part.bytes() as u64);
+
+    buffer.move_to(memory.spill(&buffer.batch().unwrap()).unwrap());
+    assert!(part.resident().is_none() && memory.held_bytes() == 0);
+}
