@@ -47,3 +47,5 @@ On 64 workers with 10 million claims and 30 iterations, in s of CPU an iteration
 | `calibrate` | 0.53; 41.6 | 0.40; 39.8 |
 | `rings` | 0.66; 42.6 | 0.69; 42.2 |
 | `bursts` | 0.38; 29.3 | 0.41; 31.2 |
+
+`upcoding`, `budget`, `rulebook`, `logistic` and the streams were not compared with other plans, nor was any width over 64. So the aim is shown for four examples at 64 workers, and for one of them at 8 and 16.

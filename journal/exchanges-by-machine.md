@@ -50,6 +50,9 @@ The data has the generator's distributions, with as many providers for a lane's 
 | only the merge; the join asks | 2.4 and 9.0 million | 69 | 46 | 1.91 |
 | both | 2.4 and 2.4 million | **23** | 109 | 1.67 |
 
+On the same 64 workers, `hubs`, whose sums are of floats, went from 213 to 64 MB between machines, and from 6.4 to 5.3 s of CPU.
+`referrals` on 10 million claims got **worse**: from 8.1 to 10.0 MB, and from 0.81 to 0.84 s. Why was not traced.
+
 Where it is chosen on a narrow run, it does no harm:
 
 | MB between machines; s of CPU | without | with |
@@ -72,6 +75,13 @@ We expected that to gain most with many lanes, but those drift apart by themselv
 | `rings`, 4 threads, 100 Mbit/s | 1.05 | 0.95 | 0.90 | 0.90 |
 | `rings`, 8 threads, 40 Mbit/s | 2.24 | 2.22 | 1.80 | 1.76 |
 | `hubs`, 1 thread, 100 Mbit/s | 6.11 | 4.73 | | |
+
+## Left
+
+- **None of this has been timed on a fleet, and a fifth of 5.3 s is not to be expected yet.** On 16 machines the busiest worker alone took about 1 s, and 60 MB a machine about 0.8 s more. 50 machines should now be near that.
+- The exchange begins only when a lane has added all its rows. With the links in the order of their providers' destinations, it could run beside them.
+- A frame with fixed columns could carry only its differences from an earlier version's. Those of a loop that converges pack into few bits.
+- What goes by machine is not counted for a replan, and the cost model does not know that fixed keys are sent once.
 
 ## Wrong guesses
 

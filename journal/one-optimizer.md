@@ -75,7 +75,7 @@ of the other workers, nor to waiting for one exchange after another, and the wro
 
 There is now one guess, the old one of 8 bytes for each aggregate, and a replan uses the counted size where it has one. With
 the right limit on relays, the truer size no longer changes this plan. It does change nine others, which we have not timed, so
-we did not adopt it. A term for the total work is the real remedy, and has not been built.
+we did not adopt it. A term for the total work is the real remedy. ([It was built later.](dear-plans.md))
 
 ## Broadcasts
 
