@@ -24,8 +24,8 @@ One pure function (`target/policy.rs`) decides for a stop, a drain, a return, ne
 
 ## Figures
 
-The benchmark of churn, on 8 machines of one core. Each figure is one run's time against its own build's calm run, and every digest was the calm run's. The host had three times as many busy threads as cores,
-the new build was only partly optimized (its calm runs took 1.2 to 1.6 times as long), and the two builds were not run in turns. The faults' times follow the calm run's, so the slower build had longer notices.
+The benchmark of churn, on 8 machines of one core. Each figure is one run's time against its own build's calm run, and every digest was the calm run's. The host had two to five times as many busy threads as cores,
+the new build was only partly optimized (its calm runs took 1.1 to 1.75 times as long), and the two builds were not run in turns. The faults' times follow the calm run's, so the slower build had longer notices.
 In brackets is the part of the run that was saved within three times the calm run's length.
 
 | | upgrade, before | now | starved, before | now | a death, before | now |
@@ -45,7 +45,7 @@ A switch that a standby has prepared reads nothing, and its epoch is in the loop
 | the standby | `logistic` went from over 3 to 2.14. |
 | A young epoch begins anew without a leaver, once one has been killed before it was relieved. | `rings` first saved after 12.6 s, against 29.5. With no shares evened and no back-off at that switch, and the next row too, it was 6.8 s. |
 | A worker that joins takes the home of one that leaves. | A step of the upgrade copies 34 parts of `rings`, against 60. |
-| Spilled rows return. | Once the faults were over, `calibrate` ended within 12 s, against 59. A recovery had also been limited to doing without a quarter of its workers, and not half. |
+| Spilled rows return. | Once the faults were over, `calibrate` ended after 12 s, against 59. A recovery had also been limited to doing without a quarter of its workers, and not half. |
 | Shares move with three shards each, and not only with four. | Starved `shuffle`: 1.53, against 1.78 and 1.85. |
 | A copied batch is encoded into a buffer of its size. | About a fifth less of the giver's time in a profile. The copy took as long. |
 | A stop with notice is forgiven. | Before, the second round of an upgrade left every machine out in turn, and `logistic` ended on 4 of 8. |
