@@ -49,6 +49,25 @@ pub(super) trait Register: Copy {
         self.mul(half.shift_up()).mul(power.sub(half.sub(biased)).add(biased).shift_up())
     }
 
+    /// This, and the bits in which the other two differ.
+    #[inline(always)]
+    fn or_differences(self, one: Self, other: Self) -> Self {
+        self.or(one.xor(other))
+    }
+
+    /// Adds `term` to a `sum` that is far larger. `witness` starts as [`Self::witness`] of the sum, and notes any rounding.
+    #[inline(always)]
+    fn add_watched(sum: &mut Self, witness: &mut Self, term: Self) {
+        let next = sum.add(term);
+        *witness = witness.or_differences(term, next.sub(std::mem::replace(sum, next)));
+    }
+
+    /// The witness of a sum that has yet to be rounded. Any other differs from it in more than its sign.
+    #[inline(always)]
+    fn witness(self) -> Self {
+        Self::splat(0.0)
+    }
+
     /// A bit for each lane.
     fn test<const COMPARISON: i32>(self, other: Self) -> u8;
     fn choose<const COMPARISON: i32>(self, other: Self, then: Self, otherwise: Self) -> Self;
@@ -241,6 +260,18 @@ mod wide {
             fn mul(self, other: Self) -> Self { Self(unsafe { _mm512_mul_pd(self.0, other.0) }) }
             fn div(self, other: Self) -> Self { Self(unsafe { _mm512_div_pd(self.0, other.0) }) }
             fn mul_add(self, by: Self, term: Self) -> Self { Self(unsafe { _mm512_fmadd_pd(self.0, by.0, term.0) }) }
+            fn or_differences(self, one: Self, other: Self) -> Self {
+                unsafe {
+                    let (one, other) = (_mm512_castpd_si512(one.0), _mm512_castpd_si512(other.0));
+                    Self(_mm512_castsi512_pd(_mm512_ternarylogic_epi64::<0xf6>(_mm512_castpd_si512(self.0), one, other)))
+                }
+            }
+            // One is rounded down and the other up, so once they have parted they never meet again.
+            fn add_watched(sum: &mut Self, witness: &mut Self, term: Self) {
+                sum.0 = unsafe { _mm512_add_round_pd::<{ _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC }>(sum.0, term.0) };
+                witness.0 = unsafe { _mm512_add_round_pd::<{ _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC }>(witness.0, term.0) };
+            }
+            fn witness(self) -> Self { self }
             fn scale(self, power: Self) -> Self { Self(unsafe { _mm512_scalef_pd(self.0, power.0) }) }
             fn sqrt(self) -> Self { Self(unsafe { _mm512_sqrt_pd(self.0) }) }
             fn min(self, other: Self) -> Self { Self(unsafe { _mm512_min_pd(self.0, other.0) }) }

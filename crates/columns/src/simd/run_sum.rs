@@ -48,14 +48,46 @@ pub struct RunSum {
 /// What a piece has come to.
 enum Outcome {
     Added,
-    /// It has been added but for some remainders, unless only two anchors were used.
+    /// It has been added but for some remainders, if those were asked for. If not, none of it has.
     Remainders,
     TooLarge,
 }
 
 impl RunSum {
     /// Adds any terms, and may give out some floats.
+    #[inline]
     pub fn add(&mut self, terms: &[f64], out: &mut Vec<f64>) {
+        let added = self.add_quickly(terms);
+        if added < terms.len() {
+            self.add_carefully(&terms[added..], out);
+        }
+    }
+
+    /// Adds pieces for as long as they suit the anchors, and gives how many terms those had.
+    fn add_quickly(&mut self, terms: &[f64]) -> usize {
+        #[inline(always)]
+        fn add<R: Register, const N: usize>(sum: &mut RunSum, terms: &[f64]) -> usize {
+            let (mut added, end) = (0, terms.len() - terms.len() % (2 * R::LANES));
+            while added < end && sum.is_anchored && sum.pieces < MOST_PIECES {
+                let piece = &terms[added..end.min(added + PIECE_REGISTERS * R::LANES)];
+                let outcome = match sum.further {
+                    0 => sum.cut::<R, 2>(piece, None),
+                    1 => sum.cut::<R, 3>(piece, None),
+                    _ => break,
+                };
+                let Outcome::Added = outcome else { break };
+                (added, sum.debt) = (added + piece.len(), sum.debt.saturating_sub(1));
+            }
+            added
+        }
+        vectorised(
+            #[inline(always)]
+            move |simd| with_floats!(simd, add(self, terms)),
+        )
+    }
+
+    #[inline(never)]
+    fn add_carefully(&mut self, terms: &[f64], out: &mut Vec<f64>) {
         #[inline(always)]
         fn add<R: Register, const N: usize>(sum: &mut RunSum, terms: &[f64], out: &mut Vec<f64>) {
             let (whole, rest) = terms.split_at(terms.len() - terms.len() % (2 * R::LANES));
@@ -103,9 +135,9 @@ impl RunSum {
                 has_chosen = true;
             }
             let outcome = match further {
-                0 => self.cut::<R, 2>(terms, &mut remainders),
-                1 => self.cut::<R, 3>(terms, &mut remainders),
-                _ => self.cut::<R, ANCHORS>(terms, &mut remainders),
+                0 => self.cut::<R, 2>(terms, None),
+                1 => self.cut::<R, 3>(terms, Some(&mut remainders)),
+                _ => self.cut::<R, ANCHORS>(terms, Some(&mut remainders)),
             };
             match outcome {
                 Outcome::Added => return self.debt = self.debt.saturating_sub(usize::from(further == self.further)),
@@ -136,38 +168,45 @@ impl RunSum {
         self.anchors = std::array::from_fn(|at| one_and_a_half(first - at as u64 * (FRACTION_BITS + 1 - ROOM_BITS)));
     }
 
-    /// Adds whole pairs of registers to so many anchors. With more than two it writes the `remainders`.
+    /// Adds whole pairs of registers to so many anchors. It writes the `remainders`, if there is room for them.
     #[inline(always)]
     fn cut<R: Register, const USED: usize>(
         &mut self,
         terms: &[f64],
-        remainders: &mut [MaybeUninit<f64>; MOST_PIECE_ROWS],
+        mut remainders: Option<&mut [MaybeUninit<f64>; MOST_PIECE_ROWS]>,
     ) -> Outcome {
         let (first, zero) = (R::splat(self.anchors[0]), R::splat(0.0));
         let (mut chains, mut changes, mut left_over) = ([[first; USED]; 2], zero, zero);
         for (at, anchor) in self.anchors[..USED].iter().enumerate() {
             (chains[0][at], chains[1][at]) = (R::splat(*anchor), R::splat(*anchor));
         }
-        for (pair, remainders) in terms.chunks_exact(2 * R::LANES).zip(remainders.chunks_exact_mut(2 * R::LANES)) {
+        let mut witnesses = [chains[0][USED - 1].witness(); 2];
+        for (pair, row) in terms.chunks_exact(2 * R::LANES).zip((0..).step_by(2 * R::LANES)) {
             // SAFETY: there are two registers of terms.
             let mut left = unsafe { Floats::<R, 2>::load(pair.as_ptr().cast()) };
-            for (left, sums) in left.0.iter_mut().zip(&mut chains) {
-                for (at, sum) in sums.iter_mut().enumerate() {
+            for ((left, sums), witness) in left.0.iter_mut().zip(&mut chains).zip(&mut witnesses) {
+                for sum in &mut sums[..USED - usize::from(remainders.is_none())] {
                     let next = sum.add(*left);
-                    let taken = next.sub(std::mem::replace(sum, next));
-                    *left = if USED == 2 && at == 1 { left.xor(taken) } else { left.sub(taken) };
+                    *left = left.sub(next.sub(std::mem::replace(sum, next)));
                 }
-                (changes, left_over) = (changes.or(sums[0].xor(first)), left_over.or(*left));
+                match remainders {
+                    Some(_) => left_over = left_over.or(*left),
+                    None => R::add_watched(&mut sums[USED - 1], witness, *left),
+                }
+                changes = changes.or_differences(sums[0], first);
             }
-            if USED > 2 {
+            if let Some(remainders) = &mut remainders {
                 // SAFETY: there is room for two registers.
-                unsafe { left.store(remainders.as_mut_ptr().cast()) };
+                unsafe { left.store(remainders[row..row + 2 * R::LANES].as_mut_ptr().cast()) };
             }
+        }
+        for (sums, witness) in chains.iter().zip(witnesses).filter(|_| remainders.is_none()) {
+            left_over = left_over.or_differences(witness, sums[USED - 1].witness());
         }
         let has_remainders = Floats([left_over]).has_any(u64::MAX >> 1);
         if Floats([changes]).has_any(u64::MAX << FRACTION_BITS) {
             return Outcome::TooLarge;
-        } else if has_remainders && USED == 2 {
+        } else if has_remainders && remainders.is_none() {
             return Outcome::Remainders;
         }
         self.pieces += 1;

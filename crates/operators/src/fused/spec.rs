@@ -98,7 +98,9 @@ impl FusionSpec {
 
     /// Is asked once for each lane.
     pub(super) fn is_worth_trying(&self) -> bool {
-        self.computes && self.resting[0].fetch_update(Relaxed, Relaxed, |lanes| lanes.checked_sub(1)).is_err()
+        std::env::var_os("NOFUSE").is_none()
+            && self.computes
+            && self.resting[0].fetch_update(Relaxed, Relaxed, |lanes| lanes.checked_sub(1)).is_err()
     }
 
     pub(super) fn note_lane(&self, went_well: bool) {
@@ -135,7 +137,10 @@ impl FusionSpec {
 
 /// A program gives each value 64 bits. Integers alone are as quick in the kernels, which keep them narrow.
 pub(super) fn has_wide_arithmetic(value: &Expr) -> bool {
-    value.any(&|part| (part.data_type.is_floating() || part.data_type.is_decimal()) && is_computed(part))
+    value.any(&|part| {
+        (std::env::var_os("LR").is_some() || part.data_type.is_floating() || part.data_type.is_decimal())
+            && is_computed(part)
+    })
 }
 
 /// What is fixed stays with the aggregate, which computes it only once.
