@@ -22,6 +22,55 @@ answer in any order, so the question was how few mechanisms could give them all.
 
 A workflow's function hides a macro or a new scalar of its name. Otherwise each function that a release adds would break the workflows that had defined it for themselves.
 
+## What they cost
+
+`bench/functions.py`, 2,000,000 rows on 3 cores, through the Python client: the best of three in ms, and the worst. **These are rough.** The host
+had a load of over 300, the engine's other crates were built at `opt-level = 1`, and its front end unoptimized. So 1,000 rows took Baton 50 to 130 ms and
+DuckDB 4 to 11, and the first row, which calls no function, shows what is fixed. All answers agreed. Measure again on a release build before acting on them.
+
+| query | Baton | DuckDB |
+| --- | --- | --- |
+| `paid` | 98 (142) | 38 (77) |
+| `year(day) + month(day)` | 115 (151) | 64 (86) |
+| `date_diff('month', day, filed)` | 208 (265) | 118 (213) |
+| `day(last_day(day))` | 127 (153) | 63 (83) |
+| `epoch(time_bucket(INTERVAL 7 DAY, filed))` | 142 (202) | 62 (113) |
+| `len(strftime(filed, '%Y-%m-%d %H'))` | 234 (353) | 179 (273) |
+| `epoch(strptime(written, '%d/%m/%Y %H:%M'))` | 188 (381) | 246 (257) |
+| `jaro_winkler_similarity(insured, payee)` | 799 (928) | 343 (727) |
+| `jaro_winkler_similarity(surname, payee)` | 1198 (1640) | 381 (969) |
+| `damerau_levenshtein(insured, payee)` | 2925 (3484) | 6730 (7334) |
+| `len(strip_accents(surname))` | 956 (1209) | 1108 (1483) |
+| `len(string_split(notes, ' '))` | 332 (918) | 338 (389) |
+| `len(regexp_extract(notes, '([A-Z][A-Z])-([0-9]+)', 2))` | 717 (830) | 608 (789) |
+| `len(regexp_extract_all(notes, '[A-Z][a-z]+'))` | 954 (1033) | 1166 (1341) |
+| `len(regexp_split_to_array(notes, '[,;] '))` | 818 (1004) | 1089 (1577) |
+| `len(printf('%08d %.2f', id, paid))` | 2348 (2695) | 742 (1232) |
+| `len(detail ->> '$.loss.cause')` | 2147 (2648) | 439 (662) |
+| `len(detail -> 'loss' ->> 'cause')` | 3175 (3486) | 744 (911) |
+| `list_transform(parts, lambda x: x * 2 + id)[2]` | 337 (753) | 273 (441) |
+| `len(list_filter(parts, lambda x: x > 5))` | 265 (371) | 221 (295) |
+| `list_reduce(parts, lambda a, x: a * 3 + x)` | 336 (432) | 343 (385) |
+| `if(hash(id, 7) % 5 < 5, 1, 0)` | 145 (179) | 37 (86) |
+| `lgamma(paid + 1)` | 160 (215) | 78 (123) |
+| a moving `median` | 1258 (1382) | 943 (1235) |
+| `avg`, `ROWS ... EXCLUDE` | 488 (612) | 538 (669) |
+| `count`, `RANGE ... EXCLUDE` | 722 (777) | 656 (946) |
+| `count_if(paid > 9000)` | 150 (188) | 54 (97) |
+| `first(paid ORDER BY filed)` | 152 (292) | 103 (166) |
+| `kurtosis(paid)` | 272 (374) | 55 (63) |
+| `mad(paid)` | 441 (673) | 113 (218) |
+| `mode(id % 9 // 5)` | 222 (255) | 57 (103) |
+| `PIVOT` | 324 (451) | 139 (213) |
+| `UNPIVOT` | 307 (389) | 91 (112) |
+
+The aim of twice DuckDB's speed is met only by `damerau_levenshtein`. What stands out, and what to try:
+
+- **JSON** takes four to five times as long. Each step of a path reads its value again, and a chain of `->` also writes each level out. One `DeserializeSeed` that descends
+  as it goes would read each byte once, and a chain of constants could be joined into one path.
+- **`jaro_winkler_similarity`** and **`printf`** take two to three times. Both cross to a sandbox. The first falls back on `strsim` beyond ASCII, and the second allocates for each number.
+- **`kurtosis`**, **`mad`** and **`mode`** take four to five times. The first has five aggregates that each keep their own sum of `x`. The others go through a window, where `mode` could be two `GROUP BY`s.
+
 ## Wrong guesses
 
 - I wrote the similarities over bytes, as I remembered DuckDB to. The release in the tests goes by characters: 39 comparisons failed.
