@@ -5,6 +5,7 @@ import statistics
 from collections import Counter
 
 import duckdb
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -109,6 +110,22 @@ def test_older_wordings_of_lambdas_and_paths(cluster, data):
     query = f"SELECT {total} FROM read_parquet('t.parquet') WHERE id = 9"
     assert rows(answer(cluster, data, query)) == [[11]]
     assert rows(answer(cluster, data, "SELECT lambda, lambda + 1 AS b FROM (SELECT 1 AS lambda)")) == [[1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("value", "is_refused"),
+    [
+        ("list_filter([1], lambda x: severity > 'low')", True),
+        ("list_filter([severity], lambda x: x > 'low')", True),
+        ("median(severity) OVER (ORDER BY id ROWS 2 PRECEDING)", True),
+        ("list_filter([severity], lambda x: x = severity)", False),
+    ],
+)
+def test_an_ordered_category_is_not_ordered_by_its_text(cluster, tmp_path, value, is_refused):
+    severity = pd.Categorical(["low", "high"], ["low", "high"], ordered=True)
+    pd.DataFrame({"id": [1, 2], "severity": severity}).to_parquet(tmp_path / "t.parquet")
+    done = cluster.command("sql", f"SELECT {value} FROM 't.parquet'", "--data", tmp_path, check=not is_refused)
+    assert ("rank it with CASE" in done.stderr) == is_refused
 
 
 def test_the_error_function(cluster, data):

@@ -188,7 +188,8 @@ impl<'a> Uses<'a> {
 
     fn of_aggregate(&mut self, inputs: &[NodeId], call: &AggregateCall) {
         // Of packed keys, the last is only the value.
-        if matches!(call.function.name(), "min" | "max") && call.data_type != DataType::Binary {
+        let orders = ["min", "max", "value_reaching", "value_below", "value_above"].contains(&call.function.name());
+        if orders && call.data_type != DataType::Binary {
             self.of_all(inputs, &call.arguments, Some(Order));
         } else if call.distinct {
             self.of_all(inputs, &call.arguments, Some(Equality));

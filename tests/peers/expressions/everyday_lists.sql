@@ -12,6 +12,7 @@ hash(i) = hash(7) -- as DuckDB
 {{list_transform ; list_apply ; array_transform ; array_apply ; apply}}(l, lambda v: v + id) -- as DuckDB
 list_transform({{l ; [i, k] ; NULL::INT[]}}, lambda {{v: v * 0.5 ; v, nth: v * nth ; i: CASE WHEN i <> 0 THEN 6 // i END ; v: 7 ; v: [v, k] ; v: s || v}}) -- as DuckDB
 list_transform(words, lambda v: {{upper(v) ; regexp_extract(v, '[a-b]') ; len(v) + list_count(l)}}) -- as DuckDB
+list_filter({{words ; [s, NULL]}}, lambda v: v {{> ; = ; <>}} p) -- as DuckDB
 list_transform(l, lambda a: list_transform(l, lambda b: a * 10 + b)) -- as DuckDB
 list_transform(l, lambda v: list_filter([v, 2], lambda v: v > 1)) -- as DuckDB
 list_transform([{'a': i, 'b': s}], lambda v: v.a) -- as DuckDB

@@ -2,14 +2,18 @@
 
 use arrow::datatypes::DataType;
 use baton_plan::{Expr, ExprKind};
+use baton_types::TextUse;
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, lit};
 
 use super::{Result, Site};
 use crate::{
-    algebra::{Column, expr::cast},
+    algebra::{
+        Column,
+        expr::{cast, null},
+    },
     kernels::{PARAMETERS, of_lambda},
-    query::Lambda,
+    query::{Lambda, scalar_function},
     sql_error::SqlError,
     types::{storable, type_name},
 };
@@ -54,6 +58,7 @@ impl Site<'_, '_> {
         };
         let (mut body, mut read) = (cast(body, wanted), vec![cast(list, &DataType::new_list(item.clone(), true))]);
         take_out_reads(&mut body, &columns, &mut read);
+        show_text_uses(&body, &mut read);
         Ok(of_lambda(kind, body, data_type).of_rows(read))
     }
 }
@@ -63,6 +68,21 @@ fn keeps_its_value(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Decimal128(_, own) | DataType::Decimal256(_, own), DataType::Decimal128(_, places)) => own <= places,
         _ => from == to || from.is_null() || from.is_integer() && to.is_numeric(),
+    }
+}
+
+/// The check of [texts that their source compares otherwise](baton_types::UnlikeText) cannot see into a kernel. So each
+/// argument whose texts the body uses goes through a call that uses them as much, and changes nothing.
+fn show_text_uses(body: &Expr, read: &mut [Expr]) {
+    let uses = body.text_uses(None);
+    for (at, value) in read.iter_mut().enumerate() {
+        let own = uses.iter().filter(|(column, _)| (column + 1).saturating_sub(PARAMETERS) == at);
+        let (name, arguments) = match own.map(|(_, used)| *used).max() {
+            Some(TextUse::Order) => ("greatest", vec![value.clone()]),
+            Some(_) => ("nullif", vec![value.clone(), null(&value.data_type)]),
+            None => continue,
+        };
+        value.kind = ExprKind::Function(scalar_function(name).expect("DataFusion has it"), arguments);
     }
 }
 
