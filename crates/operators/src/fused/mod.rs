@@ -108,14 +108,13 @@ impl Fusion {
     }
 
     fn run(&mut self, batch: Batch, root: usize, next: &mut Downstream) -> Result<()> {
-        if batch.rows() < *LR || self.has_given_up() || Layers::of(batch.columns()).is_some() {
+        if batch.rows() < LEAST_ROWS || self.has_given_up() || Layers::of(batch.columns()).is_some() {
             return next.push_unfused(root, batch);
         }
         if let Some((trace, bound)) = self.trace(&batch, root, next)?
             && let Some(columns) = self.compute(&trace, &bound)
         {
             self.successes += 1;
-            note("ok", trace.work);
             // The time so far is the first operator's.
             next.visit(&[root], &mut |_, _| Ok(()))?;
             trace
@@ -126,7 +125,6 @@ impl Fusion {
             return trace.results.deliver(&columns, batch.rows(), next);
         }
         self.setbacks += 1;
-        note("no", 0);
         self.latest.take_if(|latest| latest.program.is_hopeful()).inspect(|_| self.spec.stop_hoping());
         next.push_unfused(root, batch)
     }
@@ -192,16 +190,5 @@ impl Tree {
         let own = [usize::from(is_last), node.position, path[path.len() - 1]];
         let shape = own.into_iter().chain(readers.iter().flat_map(|reader| reader.shape.iter().copied())).collect();
         Self { spec: node.spec.clone(), position: node.position, path, readers, shape }
-    }
-}
-
-static LR: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| if std::env::var_os("LR").is_some() { 1 } else { LEAST_ROWS });
-static NOTE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| {
-    std::fs::OpenOptions::new().append(true).create(true).open(std::env::var_os("NOTE")?).ok()
-});
-fn note(what: &str, _work: usize) {
-    if let Some(mut f) = NOTE.as_ref() {
-        _ = std::io::Write::write_all(&mut f, format!("{what}\n").as_bytes());
     }
 }

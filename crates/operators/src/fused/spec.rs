@@ -98,9 +98,7 @@ impl FusionSpec {
 
     /// Is asked once for each lane.
     pub(super) fn is_worth_trying(&self) -> bool {
-        std::env::var_os("NOFUSE").is_none()
-            && self.computes
-            && self.resting[0].fetch_update(Relaxed, Relaxed, |lanes| lanes.checked_sub(1)).is_err()
+        self.computes && self.resting[0].fetch_update(Relaxed, Relaxed, |lanes| lanes.checked_sub(1)).is_err()
     }
 
     pub(super) fn note_lane(&self, went_well: bool) {
@@ -137,10 +135,7 @@ impl FusionSpec {
 
 /// A program gives each value 64 bits. Integers alone are as quick in the kernels, which keep them narrow.
 pub(super) fn has_wide_arithmetic(value: &Expr) -> bool {
-    value.any(&|part| {
-        (std::env::var_os("LR").is_some() || part.data_type.is_floating() || part.data_type.is_decimal())
-            && is_computed(part)
-    })
+    value.any(&|part| (part.data_type.is_floating() || part.data_type.is_decimal()) && is_computed(part))
 }
 
 /// What is fixed stays with the aggregate, which computes it only once.
