@@ -348,7 +348,8 @@ paths:
       summary: Answers a query, and saves nothing. Hanging up ends it.
       description: >-
         The answer begins once it is computed, and `Baton-Rows` says how many rows it has. If a worker fails after that, the
-        connection is closed without the last chunk. In a diagnostic, the query's lines count on from the workflow's.
+        connection is closed without the last chunk. So HTTP/1.0, which has no chunks, is refused.
+        In a diagnostic, the query's lines count on from the workflow's.
       parameters:
         - {name: format, in: query, schema: {enum: [json, csv, arrow, frames], default: json}, description: "`frames` is only for Baton's own client."}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}

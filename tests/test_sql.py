@@ -198,6 +198,11 @@ def test_http(cluster, claims):
     assert len(polars.read_csv(io.BytesIO(as_csv.content))) == int(as_csv.headers["baton-rows"]) == len(wanted)
     refused = ask("", {"sql": "SELECT x"})
     assert (refused.status, refused.json["diagnostics"][0]["column"]) == (422, 8)
+    # It has no chunks, so a part of an answer would look like the whole.
+    old = type("Old", (http.client.HTTPConnection,), {"_http_vsn": 10, "_http_vsn_str": "HTTP/1.0"})(address)
+    old.request("POST", "/v1/queries", json.dumps(body), {"Content-Type": "application/json", "Host": address})
+    with old.getresponse() as refused:
+        assert refused.status == 400 and b"needs HTTP/1.1" in refused.read()
 
 
 @pytest.fixture

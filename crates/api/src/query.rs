@@ -15,12 +15,15 @@ use axum::{
         Query as UrlQuery,
         rejection::{JsonRejection, QueryRejection},
     },
-    http::header,
+    http::{Version, header},
     response::{IntoResponse, Response},
 };
 use baton_columns::ipc;
 use baton_frontend::Worker;
-use baton_protocol::queries::{AnswerFrame, Query};
+use baton_protocol::{
+    queries::{AnswerFrame, Query},
+    view::Refusal,
+};
 use baton_types::{convert_for_file, in_stream};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -103,10 +106,15 @@ pub(crate) struct Options {
 pub(crate) async fn query(
     Extension(worker): Extension<Worker>,
     Extension(caller): Extension<Caller>,
+    version: Version,
     options: Result<UrlQuery<Options>, QueryRejection>,
     body: Result<Json<Query>, JsonRejection>,
 ) -> Answer<Response> {
     let (query, format) = (body?.0, options?.format);
+    if version < Version::HTTP_11 {
+        let cause = "a query needs HTTP/1.1, as HTTP/1.0 cannot show that an answer was cut off; in nginx, set `proxy_http_version 1.1`";
+        return Err(Refusal::Invalid(cause.into()).into());
+    }
     let (head, mut rest) = worker.query(Query { owner: caller.name_or(query.owner), ..query }).await?;
     let AnswerFrame::Head { rows, columns } = &head else { unreachable!("an answer begins with its head") };
     let headers = [(header::CONTENT_TYPE.as_str(), format.media_type().into()), ("baton-rows", rows.to_string())];
@@ -115,7 +123,7 @@ pub(crate) async fn query(
     let rest = stream::poll_fn(move |context| {
         rest.poll_recv(context).map(|frame| {
             let is_last = !matches!(frame, Some(AnswerFrame::Rows(_)));
-            let cut_off = || AnswerFrame::Failed(baton_protocol::view::Refusal::Unavailable("the worker stops".into()));
+            let cut_off = || AnswerFrame::Failed(Refusal::Unavailable("the worker stops".into()));
             (!std::mem::replace(&mut has_ended, is_last) || frame.is_some()).then(|| frame.unwrap_or_else(cut_off))
         })
     });
