@@ -42,8 +42,9 @@ Both columns are one binary, with and without regions. It had most crates at a l
 | `logistic` | 12.0 | 8.9 | 0.74 | | `echoes` | 9.5 | 9.3 | 0.98 |
 
 The fully optimized build from before took 7.1 s for `kmeans`, 14.4 for `segments`, 12.1 for `fuzzy`, 17.4 for `choice` and 16.6 for `mixture`, so those gains are real.
-**For a single model they may not be.** In profiles against that build, kernels, set-up and allocation together took 0.9 of the time in `lags`, 1.1 in `component` and 1.15 in `severity`,
-before the last step below. Two fully optimized builds have not been compared. The aims of 0.45 in the mean, and of 1.5 times C, are missed.
+**For a single model they may not be.** Two fully optimized builds, the later without the last step below, took one turn each: `kmeans` 7.8 and 3.3 s, `logistic` 9.3 and 8.0,
+`severity` 8.4 and **9.0**, `component` 7.2 and **8.0**. Profiles agree: the strips added a term while it was in a register, and a program stores it in a tile first.
+The aims of 0.45 in the mean, and of 1.5 times C, are missed.
 
 | step | where | before | after |
 | --- | --- | --- | --- |
