@@ -75,4 +75,5 @@ The aim of twice DuckDB's speed is met only by `damerau_levenshtein`. What stand
 
 - I wrote the similarities over bytes, as I remembered DuckDB to. The release in the tests goes by characters: 39 comparisons failed.
 - A `RANGE` frame that ends just before its peers has them all the same where the key is NULL, so `EXCLUDE CURRENT ROW` counted them twice. The comparison with DuckDB found it in the row of NULLs.
+- A kernel hides its body from the check of enums that are ordered by their text, and so did the new aggregate for moving quantiles. Reading that check found both; no comparison with DuckDB could have.
 - Using `baton sql` as an analyst would showed that `WITH r AS (... ORDER BY x DESC) SELECT * FROM r LIMIT 5` gave the five least rows. SQL allows that, and nobody means it. A query now keeps the order of its one subquery.
