@@ -710,10 +710,11 @@ components:
       required: [sink, connection, table, version, reason, rows_not_taken]
       properties:
         sink: {type: string}
-        connection: {type: string}
-        table: {type: string}
+        connection: {type: string, description: "For a run's Nth Delta table, `delta.N`."}
+        table: {type: string, description: "Its name, or a Delta table's path."}
         key: {type: array, items: {type: string}, description: The columns by which a row replaces another.}
-        version: {type: integer, description: "The newest that PostgreSQL was seen to have, or 0."}
+        partition_by: {type: array, items: {type: string}, description: The columns by which a Delta table is partitioned.}
+        version: {type: integer, description: "The newest that the table was seen to have, or 0."}
         reason: {type: [string, "null"], description: Why delivery waits.}
         rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}
         values_adjusted: {type: [integer, "null"], description: How many values have lost nanoseconds or a U+0000.}

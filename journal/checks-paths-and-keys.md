@@ -18,7 +18,7 @@ will not do either, as that is `order_by`'s. The database may still take two key
 
 ## The later run wins
 
-A row already names its run. So `baton_progress` gets one row with the run's time of submission, and `ON CONFLICT` leaves alone the rows of the runs that are later.
+A row already names its run. So `baton_progress` gets one row with the run's rank, which was at first its time of submission, and `ON CONFLICT` leaves alone the rows of the runs that are later.
 
 | instead | why not |
 | --- | --- |
@@ -31,6 +31,12 @@ take turns at a table, by an advisory lock, and read the list after they have it
 excludes itself would have cancelled autovacuum with each version, on the very tables that need it.
 
 A row that gives way must not be counted as one that a trigger has dropped, and `RETURNING` shows neither. The statement counts them in a setting of the transaction.
+
+**What an independent check found.** Checks held while the coordinator or a worker was killed or frozen in the failing iteration, with eight in flight. So did keys behind PgBouncer, and paths in S3. Two things did not.
+
+- With a clock that is ahead, an earlier run won. The catalog's revisions are random, so they cannot order. A rank is now above a counter in the catalog, the ranks of the runs that exist, and the highest in the database, which
+  is asked at the submission. Each covers what the others forget: a restore, a delete, an outage. To rank a run at its first delivery would let a slow night beat the next, if each has a cluster of its own.
+- A writer that froze in a transaction of a run that was then deleted kept its turn for as long as it was frozen. A run that waits now ends a holder that has sent nothing for 10 s.
 
 ## Paths
 

@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 
 from harness import ROOT, Cluster, baton, wait_for
+from harness.other_host import on_host
 from harness.postgres import Postgres
 from harness.small_runs import SmallRuns
 from test_postgres import delivery, sink_writer, wait_for_reason
@@ -97,6 +98,61 @@ def test_the_later_run_wins_though_it_delivers_first_and_is_deleted(runs, databa
     runs.cluster.wait_for_phase(early, "finished")
     assert runs.cluster.wait_for_delivery(early)["rows_not_taken"] == 0
     assert database.query("SELECT array_agg(who ORDER BY id) FROM queue") == [(["late"] * 3 + ["early"],)]
+
+
+def test_the_later_run_wins_though_its_workers_clock_is_behind(database, cache, tmp_path):
+    def night(runs, name):
+        run = runs.finish(keyed(f"SELECT 1 AS id, '{name}' AS who"))
+        runs.cluster.command("status", run, "--follow")
+        assert database.query("SELECT who FROM queue") == [(name,)]
+        return run
+
+    def site(name, **clock):
+        return Cluster(tmp_path / name, 2, BATON_POSTGRES_CLAIMS=database.url, **clock)
+
+    with site("a", **on_host(cache, "a", 86400)) as cluster:
+        cluster.command("delete", night(SmallRuns(cluster, tmp_path), "ahead"))
+    # Only the catalog knows of that run.
+    database.kill()
+    with site("a") as cluster:
+        run = SmallRuns(cluster, tmp_path).finish(keyed("SELECT 1 AS id, 'set right' AS who"))
+        cluster.command("backup", "--to", tmp_path / "place")
+        database.start()
+        cluster.command("status", run, "--follow")
+        assert database.query("SELECT who FROM queue") == [("set right",)]
+    # Only its record does.
+    database.kill()
+    with site("b") as cluster:
+        cluster.command("restore", "--from", tmp_path / "place")
+        cluster.command("allow-delivery")
+        run = SmallRuns(cluster, tmp_path).finish(keyed("SELECT 1 AS id, 'restored' AS who"))
+        database.start()
+        cluster.command("status", run, "--follow")
+        assert database.query("SELECT who FROM queue") == [("restored",)]
+    # Only the database does.
+    with site("c") as cluster:
+        night(SmallRuns(cluster, tmp_path), "new")
+
+
+@pytest.mark.parametrize("is_pooled", [False, True])
+def test_a_deleted_runs_frozen_writer_does_not_keep_its_turn(is_pooled, database, tmp_path):
+    database.query(
+        f"CREATE TABLE queue ({ADDED}, id bigint PRIMARY KEY); CREATE TABLE gate AS SELECT 1;"
+        + trigger("queue", "BEFORE", f"{WAIT_AT_GATE} RETURN NEW;")
+    )
+    with (
+        database.pooler() as pooled,
+        Cluster(tmp_path / "cluster", 3, BATON_POSTGRES_CLAIMS=pooled if is_pooled else database.url) as cluster,
+    ):
+        first = (runs := SmallRuns(cluster, tmp_path)).finish(keyed("SELECT value AS id FROM range(3)"))
+        wait_for("the gate", partial(database.query, "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+        os.kill(victim := sink_writer(cluster)["pid"], signal.SIGSTOP)
+        cluster.command("delete", first, "--force")
+        database.query("DELETE FROM gate")
+        second = runs.finish(keyed("SELECT value AS id FROM range(1, 4)"))
+        wait_for("the delivery", lambda: delivery(cluster, second)["version"] == 1)
+        os.kill(victim, signal.SIGCONT)
+        assert database.query("SELECT id, _run FROM queue ORDER BY id") == [(1, second), (2, second), (3, second)]
 
 
 def test_delivery_waits_for_a_table_that_cannot_keep_the_keys_apart(runs, database):

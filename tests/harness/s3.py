@@ -28,6 +28,7 @@ PAGES = {
     "unmatched_page": (412, b"<html><body>412 Precondition Failed</body></html>"),
     "part_of_page": (206, b"Sorry"),
 }
+CONDITIONS = "if-match", "if-none-match"
 
 
 def keep_off_aws():
@@ -146,7 +147,9 @@ class _Relay(http.server.BaseHTTPRequestHandler):
             headers = [("Content-Length", len(body)), ("Last-Modified", self.date_time_string()), ("ETag", '"page"')]
             headers += [("Content-Range", f"bytes 0-{len(body) - 1}/{len(body)}")] * (status == 206)
         else:
-            kept = {k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() != "if-match"}
+            kept = {
+                k: v for k, v in self.headers.items() if fault != "ignore_conditions" or k.lower() not in CONDITIONS
+            }
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.s3.port)) as server:
                 path = self.path + ("&max-keys=2" if fault == "short_page" else "")
                 server.request(self.command, path, sent or None, kept)

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_connectors::AllowedRoots;
+use baton_delivery::Writable;
 use baton_security::Credentials;
 
 #[derive(clap::Args)]
@@ -53,9 +54,28 @@ pub struct AllowData {
     /// worker needs one [default: anywhere]
     #[arg(long, value_name = "ROOT")]
     pub allow_data: Vec<String>,
+    /// Sinks may write tables only below this folder or s3://bucket/prefix. Give it once for each [default: nowhere, but anywhere
+    /// on one host without --allow-data]
+    #[arg(long, value_name = "ROOT")]
+    pub allow_write: Vec<String>,
 }
 
 impl AllowData {
+    /// Where runs may write. No root may hold one of the folders in `private`.
+    pub fn writable(&self, private: &[&Path]) -> Result<Writable> {
+        if self.allow_write.is_empty() {
+            return Ok(if self.allow_data.is_empty() { Writable::OnOneHost } else { Writable::Nowhere });
+        }
+        let roots = AllowedRoots::new(&self.allow_write).context("check --allow-write")?;
+        if let Some(folder) = private.iter().find(|folder| folder.canonicalize().is_ok_and(|it| roots.holds(&it))) {
+            anyhow::bail!(
+                "{} is under an --allow-write root, where workflows could write; keep the two apart",
+                folder.display()
+            );
+        }
+        Ok(Writable::Below(roots))
+    }
+
     /// The limit, if there is one. No root may hold one of the folders in `private`.
     pub fn roots(&self, is_secured: bool, private: &[&Path]) -> Result<Option<AllowedRoots>> {
         if self.allow_data.is_empty() {

@@ -140,9 +140,11 @@ const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
     baton_columns::FUNCTION_TASK,
     baton_connectors::DECODE_TASK,
     baton_connectors::DELTA_LOG_TASK,
+    baton_connectors::DELTA_HEAD_TASK,
     baton_connectors::ICEBERG_TASK,
     baton_api::RENDER_TASK,
     baton_delivery::ENCODE_TASK,
+    baton_delivery::DELTA_FILES_TASK,
 ];
 
 fn main() {

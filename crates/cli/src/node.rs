@@ -186,6 +186,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         }
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
         let roots = args.data.roots(credentials.is_some(), &private)?;
+        let writable = args.data.writable(&private)?;
         let restrictions = args.restrict.apply(credentials.is_some(), roots.as_ref())?;
         if let Some(roots) = roots {
             roots.enforce();
@@ -212,7 +213,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
             Some(credentials) => Some(Guard::start(credentials, restrictions, worker.clone()).await),
             None => None,
         };
-        baton_delivery::start(&worker, &catalog, connections);
+        baton_delivery::start(&worker, &catalog, connections, writable);
         let mut terminate = signal(SignalKind::terminate())?;
         let stop = async {
             terminate.recv().await;

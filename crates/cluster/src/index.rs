@@ -3,13 +3,15 @@
 
 use std::collections::BTreeMap;
 
-use baton_protocol::{Digest, record::RunRecord};
+use baton_protocol::{Digest, delivery::is_delta, record::RunRecord};
 use bytes::Bytes;
 
 /// With the id of each run that has not ended, or is being computed again. The value is [`WANTED`] if it needs a coordinator.
 pub(crate) const ACTIVE: &str = "index/active/";
 /// With the id of each run that has a sink in a database.
 pub(crate) const DELIVERED: &str = "index/delivered/";
+/// With the number of a run's Delta tables. Runs share these keys, so none is ever removed.
+pub(crate) const DELTA_TABLES: &str = "index/delta_tables/";
 /// With each run's [place](listed_key) in the list. The value is its [`Label`](baton_protocol::listing::Label).
 pub(crate) const LISTED: &str = "index/listed/";
 /// With each of 256 [slots](deleted_key). Its revision changes whenever a run of that slot is deleted. So a worker that has been
@@ -41,7 +43,9 @@ pub(crate) fn entries(record: &RunRecord) -> BTreeMap<String, Bytes> {
     }
     let label = || serde_json::to_vec(&record.status().label()).expect("a label is plain data").into();
     let need = if record.wants_coordinator() { WANTED } else { "held" };
+    let tables = record.facts.destinations.iter().filter(|it| is_delta(&it.connection)).count();
     let entries = [
+        (tables > 0).then(|| mark(format!("{DELTA_TABLES}{tables}"))),
         (!record.phase.has_ended() || record.missing.is_some()).then(|| (format!("{ACTIVE}{id}"), need.into())),
         (!record.facts.destinations.is_empty()).then(|| mark(format!("{DELIVERED}{id}"))),
         record.is_listed().then(|| (listed_key(record.facts.submitted_at_ms, id), label())),
@@ -55,5 +59,5 @@ pub(crate) fn changes(before: Option<&RunRecord>, after: &RunRecord) -> Vec<(Str
     let mut old = before.filter(|record| !record.is_deleted()).map(entries).unwrap_or_default();
     let new = entries(after).into_iter().filter(|(key, value)| old.remove(key).as_ref() != Some(value));
     let new = Vec::from_iter(new.map(|(key, value)| (key, Some(value))));
-    old.into_keys().map(|key| (key, None)).chain(new).collect()
+    old.into_keys().filter(|key| !key.starts_with(DELTA_TABLES)).map(|key| (key, None)).chain(new).collect()
 }

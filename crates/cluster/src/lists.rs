@@ -6,7 +6,7 @@ use baton_catalog::{MAX_OPERATIONS, Range, Revision, Unavailable, Watch};
 use baton_protocol::{listing::Label, record::RunRecord};
 
 use crate::{
-    index::{ACTIVE, DELIVERED, LISTED, WANTED, id_in, listed_key},
+    index::{ACTIVE, DELIVERED, DELTA_TABLES, LISTED, WANTED, id_in, listed_key},
     mirrors::layout::RUNS,
     registry::{Registry, parse},
 };
@@ -39,6 +39,13 @@ impl Registry {
         Watch::new(self.catalog.clone(), Range::prefix(ACTIVE))
             .until(|runs| runs.values().any(|run| run.value == WANTED))
             .await
+    }
+
+    /// Waits until there has been a run with at least so many Delta tables.
+    pub async fn until_delta_tables(&self, least: usize) {
+        let mut watch = Watch::new(self.catalog.clone(), Range::prefix(DELTA_TABLES).keys_only());
+        let is_enough = |key: &String| id_in(key).parse().is_ok_and(|tables: usize| tables >= least);
+        while watch.until(|entries| entries.keys().any(is_enough)).await.is_err() {}
     }
 
     /// Reads the runs again that were active when this worker last saw them. At first it reads all, if they are few, so that it can

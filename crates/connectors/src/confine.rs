@@ -86,8 +86,9 @@ impl AllowedRoots {
         ALLOWED.set(self).expect("a process is confined once");
     }
 
-    /// This looks at no disk, so a refusal tells nothing of what exists elsewhere.
-    fn has_root(&self, root: &str) -> bool {
+    /// Whether `root` is named as being at or below one of them. This looks at no disk, so a refusal tells nothing of
+    /// what exists elsewhere.
+    pub fn has_root(&self, root: &str) -> bool {
         let is_below = |name: &String| Path::new(root).starts_with(name);
         if root.starts_with(SYNTHETIC) {
             self.names.iter().any(|name| name == SYNTHETIC)

@@ -68,7 +68,7 @@ pub use snapshot::{
 };
 pub use source::{
     captured::Capture,
-    delta::DELTA_LOG_TASK,
+    delta::{DELTA_HEAD_TASK, DELTA_LOG_TASK, DeltaHead, delta_head},
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
     kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, resume, use_kafka_clusters},
     model::sent_model,

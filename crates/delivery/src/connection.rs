@@ -9,15 +9,18 @@ use baton_protocol::{
     view::Refusal,
 };
 
-use crate::sink::{KINDS, Sink};
+use crate::{
+    postgres,
+    sink::{DELTA, POSTGRES, Sink},
+};
 
 /// A name, and the way to a database. It has no `Debug`, as it holds a password.
 pub struct Connection {
     pub(crate) name: String,
-    /// Its place in [`KINDS`].
+    /// Its place in [`KINDS`](crate::sink::KINDS).
     pub(crate) kind: usize,
     pub(crate) sink: Arc<dyn Sink>,
-    trust: Trust,
+    readable: Arc<dyn Readable>,
 }
 
 /// What kind of cluster a connection serves.
@@ -53,20 +56,24 @@ impl Connection {
 
     /// The way to its tables.
     pub fn readable(&self) -> Arc<dyn Readable> {
-        match self.trust {
-            Trust::Open | Trust::Secured { is_readable: true } => self.sink.clone(),
-            Trust::Secured { is_readable: false } => Arc::new(OnlyForDelivery(self.name.clone())),
-        }
+        self.readable.clone()
+    }
+
+    /// What stands for one, for the runs' Delta tables with this name.
+    pub(crate) fn to_lake(name: String, sink: Arc<dyn Sink>) -> Self {
+        Self { kind: DELTA, sink, readable: Arc::new(OnlyForDelivery(name.clone())), name }
     }
 
     fn parse(name: &str, url: &str, trust: Trust) -> Result<Self, String> {
         if !is_valid_connection(name) {
             return Err("a connection's name is 1 to 24 letters, digits and underscores".into());
         }
-        let Some(kind) = KINDS.iter().position(|kind| kind.schemes.iter().any(|scheme| url.starts_with(scheme))) else {
-            return Err(format!("write {}", Vec::from_iter(KINDS.iter().map(|kind| kind.usage)).join("; or ")));
+        let database = Arc::new(postgres::parse(url, trust != Trust::Open)?);
+        let readable: Arc<dyn Readable> = match trust {
+            Trust::Open | Trust::Secured { is_readable: true } => database.clone(),
+            Trust::Secured { is_readable: false } => Arc::new(OnlyForDelivery(name.into())),
         };
-        Ok(Self { name: name.into(), kind, sink: (KINDS[kind].parse)(url, trust != Trust::Open)?.into(), trust })
+        Ok(Self { name: name.into(), kind: POSTGRES, sink: database, readable })
     }
 }
 

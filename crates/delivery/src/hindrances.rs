@@ -42,6 +42,7 @@ impl SinkWriter {
         let read = async {
             match *wanted {
                 Wanted::Page(from) => self.worker.read(&run.id, page_from(from)).await.is_ok(),
+                Wanted::Progress => self.can_ask(&run.uid).await,
                 Wanted::Rows(sink, ref batch) => self.worker.sink_rows(&run.id, &run.uid, sink, batch).await.is_ok(),
             }
         };

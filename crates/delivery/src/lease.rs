@@ -7,13 +7,16 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Entry, Revision, Unavailable};
 use baton_frontend::Worker;
 use baton_protocol::{
-    delivery::{REPORTS, Report},
+    bounds::MAX_DELTA_TABLES,
+    delivery::{REPORTS, Report, delta_connection},
     stored,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Connection,
+    delta::{Lake, Tables, Writable},
+    helper::Helper,
     hindrances::is_hindered,
     restraint::{Restraint, Transaction},
     sink_writer::SinkWriter,
@@ -27,20 +30,36 @@ const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Each member lengthens the pause between looks by this, so that the catalog's load does not grow with the fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 
-/// Has the worker stand by as the sink writer of each connection, and be that whenever no other is.
-pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>) {
+/// Has the worker stand by as the sink writer of each connection, and be that whenever no other is. For Delta tables it does so from
+/// when a run has some.
+pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>, writable: Writable) {
+    let (connections, lake) =
+        (Vec::from_iter(connections.into_iter().map(Arc::new)), Lake::new(worker.clone(), writable));
+    worker.set_deliverer(Arc::new(Helper { connections: connections.clone(), lake: lake.clone() }));
     for connection in connections {
         worker.add_readable(&connection.name, connection.readable());
-        let serving = tokio::spawn(serve(worker.clone(), catalog.clone(), connection));
-        // It ends only by a panic, which is a broken invariant.
-        tokio::spawn(async { serving.await.unwrap_or_else(|_| std::process::abort()) });
+        spawn(serve(worker.clone(), catalog.clone(), connection));
     }
+    let (worker, catalog) = (worker.clone(), catalog.clone());
+    spawn(async move {
+        worker.ready().await;
+        for number in 1..=MAX_DELTA_TABLES {
+            worker.until_delta_tables(number).await;
+            let connection = Connection::to_lake(delta_connection(number), Arc::new(Tables::new(lake.clone())));
+            spawn(serve(worker.clone(), catalog.clone(), connection.into()));
+        }
+    });
 }
 
-async fn serve(worker: Worker, catalog: Arc<dyn Catalog>, connection: Connection) {
+/// A panic is a broken invariant.
+fn spawn(task: impl Future<Output = ()> + Send + 'static) {
+    let running = tokio::spawn(task);
+    tokio::spawn(async { running.await.unwrap_or_else(|_| std::process::abort()) });
+}
+
+async fn serve(worker: Worker, catalog: Arc<dyn Catalog>, connection: Arc<Connection>) {
     let (name, key) = (worker.name().to_owned(), format!("{REPORTS}{}", connection.name));
-    let mut lease =
-        Lease { worker, name, catalog, key, connection: Arc::new(connection), restraint: Restraint::default() };
+    let mut lease = Lease { worker, name, catalog, key, connection, restraint: Restraint::default() };
     lease.worker.ready().await;
     loop {
         let _ = lease.campaign().await;

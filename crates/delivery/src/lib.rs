@@ -1,8 +1,7 @@
-//! Delivers saved versions to tables in a database: each in one transaction, exactly once and in order. PostgreSQL is
-//! the one kind of database so far.
+//! Delivers saved versions to PostgreSQL and to Delta tables: exactly once, in order, and never a part of one.
 //!
 //! ```text
-//! run's record ──► Worker::read ──► sink writer ──► begin, with progress v-1 → v; append each sink; commit
+//! run's record ──► Worker::read ──► sink writer ──► begin; stage the rows; commit, with progress v-1 → v
 //!                                      └──────► a report in the catalog, for `baton status`
 //! ```
 //!
@@ -18,18 +17,17 @@
 //!
 //! # How to add a sink
 //!
-//! 1. Make a folder beside `postgres/`, and implement the traits of `sink.rs` there: `Sink` connects, and `Session`
-//!    runs transactions. The database must be able to commit rows together with a compare-and-set of the progress.
-//! 2. Describe it with a `Kind`: how its URLs begin, how to parse one, and how to encode rows.
-//! 3. Add the `mod` line here, and the `Kind` to `sink::KINDS`. Test it against a real server, as
-//!    `tests/test_postgres.py` does.
+//! 1. Make a folder beside `postgres/` and `delta/`, and implement the traits of `sink.rs` there. The destination must be able
+//!    to commit rows together with a compare-and-set of the progress.
+//! 2. Describe it with a `Kind`, add that to `sink::KINDS`, and give it a `Connection`.
+//! 3. Give it a key in `baton-sql`'s `read_sink`. Test it against a real server, as `tests/test_postgres.py` does.
 //!
-//! The order of versions, the lease, retries with backoff, the pool of sessions, the status report and the sandbox for
-//! encoding then work without code of its own. A connection's URL decides its kind. Users still name a connection with
-//! the workflow's `postgres` key (`baton-sql`'s `read_sink`) and in `BATON_POSTGRES_<NAME>`
-//! (`baton_protocol::delivery::variable`), so give a new kind its own spelling of those two as well.
+//! The order of versions, the lease, retries with backoff, the pool of sessions, the status report and the comparison after a
+//! restore then work without code of its own.
 
 mod connection;
+mod delta;
+mod helper;
 mod hindrances;
 mod lease;
 mod missing_progress;
@@ -43,5 +41,6 @@ mod sink_writer;
 mod transaction;
 
 pub use connection::{BadConnection, Connection, Trust};
+pub use delta::{DELTA_FILES_TASK, Writable};
 pub use lease::start;
 pub use sandboxed::ENCODE_TASK;

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 
 use crate::{
     hindrances::page_from,
-    sink::{Committed, Receipt, Result, RetryableFailure, Run, Session},
+    sink::{Change, Committed, Doubt, Receipt, Result, RetryableFailure, Run, Session},
     sink_writer::SinkWriter,
-    transaction,
+    transaction::PageRows,
 };
 
 /// Why a restored cluster delivers nothing at first.
@@ -95,7 +95,7 @@ impl SinkWriter {
     }
 
     /// The longest receipt that begins like theirs, is known to be of this run's rows, and is followed by rows that it still has.
-    async fn known_start(&self, run: &Run, theirs: &Receipt, kept: Vec<Receipt>) -> Result<Receipt> {
+    async fn known_start(&self, session: &dyn Session, run: &Run, theirs: &Receipt) -> Result<Receipt> {
         let (own, sources) = (self.identity().await?, self.sources(&run.id, &run.uid).await?);
         // No receipt covers the versions before theirs, so those must be from before this cluster's own work.
         let cluster = sources.first().map_or(own, |(original, _)| original).to_owned();
@@ -104,16 +104,15 @@ impl SinkWriter {
             let is_inherited = sources.iter().any(|(original, version)| it.cluster == *original && it.last <= *version);
             it.after == theirs.after && it.last <= theirs.last && (it.cluster == own || is_inherited)
         };
-        let receipts = kept.into_iter().chain([blank, theirs.clone()]);
-        let (start, base) =
-            (receipts.filter(is_known).max_by_key(|it| it.last), self.worker.last_removed_version(&run.id).await?);
-        start.filter(|start| start.last >= base).ok_or_else(|| incomparable(run, theirs))
+        let base = self.worker.last_removed_version(&run.id).await?;
+        let receipts = session.kept_receipts(run, base).await?.into_iter().chain([blank, theirs.clone()]);
+        let start = receipts.filter(is_known).max_by_key(|it| it.last);
+        start.filter(|start| start.last >= base).ok_or_else(|| self.incomparable(run, theirs))
     }
 
     /// Succeeds once this cluster has the very rows that the database has got from another.
     pub async fn take_over(&self, session: &dyn Session, run: &Run, theirs: &Receipt) -> Result<()> {
-        let kept = session.kept_receipts(run).await?;
-        let start = self.known_start(run, theirs, kept).await?;
+        let start = self.known_start(session, run, theirs).await?;
         let sound = start.last.max(self.shared_versions(&run.id, &run.uid, theirs).await?);
         let begun = self.comparisons.own.lock().get(&run.uid).cloned();
         let begun =
@@ -131,9 +130,10 @@ impl SinkWriter {
                 );
                 return Err(RetryableFailure::Other(reason));
             }
+            let rows = PageRows::new(self, run, &page);
             for saved in page.versions.iter().take_while(|saved| saved.version <= theirs.last) {
-                let digest = transaction::digest(self, run, &page, saved).await?;
-                if transaction::is_empty(run, &page, saved) {
+                let digest = rows.digest(saved).await?;
+                if rows.is_empty(saved) {
                     doubtful.add(digest);
                 }
                 (own.last, own.digest) = (saved.version, own.digest ^ digest);
@@ -148,30 +148,25 @@ impl SinkWriter {
                 sound
             };
             return Err(RetryableFailure::Other(format!(
-                "this run differs, somewhere after version {sound}, from the {} versions that another cluster has delivered. To have \
-                 its own rows instead, remove those with the _uid {} and a _version above {kept} from its tables, and then set that \
-                 uid's version in baton_progress to {kept}",
-                theirs.last, run.uid
+                "this run differs, somewhere after version {sound}, from the {} versions that another cluster has delivered. {}",
+                theirs.last,
+                self.doubt(run, Doubt::DiffersAfter(kept))
             )));
         } else if own.digest != theirs.digest && doubtful.0.len() > EmptyVersions::MOST {
-            return Err(incomparable(run, theirs));
-        } else if !session.begin(run, own.last, own.last).await? {
-            return Err(RetryableFailure::Fenced);
+            return Err(self.incomparable(run, theirs));
         }
-        session.keep_receipt(run).await?;
-        session
-            .commit(
-                run,
-                &Receipt { after: own.last, last: own.last, digest: 0, cluster: self.identity().await?.into() },
-            )
-            .await
+        let (change, cluster) =
+            (Change { run, from: own.last, to: own.last, keeps_receipt: true }, self.identity().await?);
+        session.begin(&change, &[]).await?;
+        session.commit(&change, &Receipt { after: own.last, last: own.last, digest: 0, cluster: cluster.into() }).await
     }
-}
 
-fn incomparable(run: &Run, theirs: &Receipt) -> RetryableFailure {
-    RetryableFailure::Other(format!(
-        "another cluster has delivered up to version {}, and its receipt cannot be compared with this run. If both had the same \
-         batches and amendments, remove only the row 'receipt {}' from baton_progress, and delivery goes on",
-        theirs.last, run.uid
-    ))
+    fn incomparable(&self, run: &Run, theirs: &Receipt) -> RetryableFailure {
+        RetryableFailure::Other(format!(
+            "another cluster has delivered up to version {}, and its receipt cannot be compared with this run. If both had the same \
+             batches and amendments, {}, and delivery goes on",
+            theirs.last,
+            self.doubt(run, Doubt::Incomparable)
+        ))
+    }
 }

@@ -42,7 +42,7 @@ impl Encoded {
 }
 
 /// The threads that deliver also move the markers of every run, so they must not wait for a sandbox.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Stop> + Send + 'static) -> Result<T> {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Stop> + Send + 'static) -> Result<T> {
     let outcome = tokio::task::spawn_blocking(work).await.expect("a job reports its task's panic");
     outcome.map_err(|stop| RetryableFailure::Other(format!("formatting its rows {stop}")))
 }

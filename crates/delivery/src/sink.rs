@@ -1,91 +1,127 @@
-//! What a kind of database must do to receive a run's rows, and the list of those kinds.
+//! What a kind of destination must do to receive a run's rows, and the list of those kinds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use arrow::{
-    array::RecordBatch,
-    datatypes::{Schema, SchemaRef},
-    error::ArrowError,
-};
+use arrow::{array::RecordBatch, datatypes::SchemaRef, error::ArrowError};
 use async_trait::async_trait;
 use baton_protocol::{
     Version,
+    checkpoint::SinkBatch,
     delivery::{Delivery, Progress, Wanted},
     view::Refusal,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{postgres, sandboxed::Encoded};
+use crate::{delta, postgres, transaction::PageRows};
 
 /// Every kind of sink.
-pub const KINDS: &[Kind] = &[postgres::KIND];
+pub const KINDS: &[Kind] = &[postgres::KIND, delta::KIND];
+/// Their places in that list.
+pub const POSTGRES: usize = 0;
+pub const DELTA: usize = 1;
 
 /// A kind of sink.
 pub struct Kind {
-    /// How its connections' URLs begin.
-    pub schemes: &'static [&'static str],
-    /// How to write such a URL.
-    pub usage: &'static str,
-    /// Reads a URL, and connects to nothing. An error must not quote the URL, which may hold a password.
-    /// For a cluster that `is_secured`, the server must prove who it is, unless the URL says otherwise.
-    pub parse: Parse,
-    /// Turns rows into the pieces that [`Session::append`] gets, and hands each to `emit`. It runs in a sandbox.
+    /// Turns rows into pieces, and hands each to `emit`. It runs in a sandbox.
     pub encode: Encode,
     /// The exclusive or of a hash of each row in such a piece. So it does not depend on where the pieces are cut.
     pub digest: fn(&[u8]) -> u64,
+    /// Where commits are dear: the least time between two of a run that goes on. Each then has all the versions that there are.
+    pub commit_interval: Option<Duration>,
+    /// What a person can do about a progress that cannot be gone by.
+    pub advice: fn(&Run, Doubt) -> String,
 }
 
-type Parse = fn(url: &str, is_secured: bool) -> Result<Box<dyn Sink>, String>;
 type Encode = fn(&RecordBatch, &Origin, emit: fn(&[u8])) -> Result<(), ArrowError>;
 
-/// One database.
+/// Why delivery waits for a person.
+pub enum Doubt {
+    /// The progress is missing, and there may have been one.
+    Lost,
+    /// It is missing, though so many versions were delivered.
+    LostAfter(Version),
+    /// Another cluster has delivered other rows, and only those up to this version can stay.
+    DiffersAfter(Version),
+    /// Another cluster's receipt cannot be compared with the run.
+    Incomparable,
+}
+
+/// One database, or for each run one table in a lake.
 #[async_trait]
-pub trait Sink: baton_frontend::Readable {
+pub trait Sink: Send + Sync {
     async fn connect(&self) -> Result<Box<dyn Session>>;
 }
 
-/// A session with a database. Every call must end once nothing moves any more. After an error the session is dropped, and dropping it
-/// must roll back what was not committed.
+/// A session with a destination. It reads the `progress`, and moves that by `begin`, `stage` and `commit`. The rest is for when
+/// something has gone wrong.
+///
+/// Every call must end once nothing moves any more. After an error the session is dropped, and nothing that it has not committed may
+/// then be seen.
 #[async_trait]
 pub trait Session: Send + Sync {
-    fn is_closed(&self) -> bool;
-
-    /// Has packets of the largest size go to the database and back. With a wrong MTU, only small statements work.
-    async fn echo(&self) -> Result<()>;
-
-    /// What is committed of each of these runs, by its uid. One of which it has nothing is left out.
+    /// What is committed of each of these runs, by its uid. One of which it has nothing is left out. It may be as old as the session,
+    /// but has the session's own commits.
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>>;
 
-    /// What the run's tables show of earlier deliveries.
-    async fn traces(&self, run: &Run) -> Result<Traces>;
-
     /// Sets the run's progress durably, unless it has one.
-    async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()>;
+    async fn mark(&self, run: &Run, version: Version) -> Result<()>;
 
-    /// Makes these tables and the one for the progress, unless they are there.
-    async fn prepare(&self, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
+    /// Begins a transaction. First it makes or checks these `tables`, which is asked once for each page.
+    async fn begin(&self, change: &Change<'_>, tables: &[(&Delivery, SchemaRef)]) -> Result<()>;
 
-    /// Begins a transaction that moves the run's progress, and gives false if that is not at `from`. This is the fence:
-    /// of all the sessions that begin at the same progress, at most one may ever commit.
-    async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool>;
-
-    /// Adds rows to a table, within the transaction. It fails if the table would change a value. Rows that the table
-    /// silently does not take are counted in the run's progress. Gives their [`Kind::digest`].
-    /// With a key, a row replaces the one that has it, unless that is from a run that was submitted later.
-    async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, rows: Encoded) -> Result<u64>;
+    /// Adds rows to the transaction, and gives the [`Kind::digest`] of each batch. It fails if a table would change a value.
+    async fn stage(&self, source: &PageRows<'_>, batches: &[Rows<'_>]) -> Result<Vec<u64>>;
 
     /// Adds the transaction's receipt to the run's. Then makes that, the rows and the progress visible and durable, all or none.
-    async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()>;
+    ///
+    /// This is the fence: of all the transactions that move the progress from one version, at most one may ever commit. The others
+    /// get [`RetryableFailure::Fenced`], here or from `begin`.
+    async fn commit(&self, change: &Change<'_>, receipt: &Receipt) -> Result<()>;
 
-    /// Keeps a copy of the run's receipt as it is, within the transaction.
-    async fn keep_receipt(&self, run: &Run) -> Result<()>;
+    /// What the run's tables show of earlier deliveries. It is asked if the progress is missing.
+    async fn traces(&self, run: &Run) -> Result<Traces>;
 
-    /// Those copies, and a blank one from where the receipt began. They go when a transaction does not follow the run's receipt.
-    async fn kept_receipts(&self, run: &Run) -> Result<Vec<Receipt>>;
+    /// Earlier states of the run's receipt: at least those that were [kept](Change::keeps_receipt) at or after `oldest`, if that is
+    /// not 0.
+    async fn kept_receipts(&self, run: &Run, oldest: Version) -> Result<Vec<Receipt>>;
 
-    /// Ends the run's transactions in other sessions. It is called after [`RetryableFailure::Locked`], which a sink
-    /// writer that has frozen or been cut off may cause.
-    async fn abort_others(&self, run: &Run) -> Result<()>;
+    /// Ends the transactions of other sessions that hold the run up for nothing. It is called after [`RetryableFailure::Locked`],
+    /// which a sink writer that has frozen or been cut off may cause.
+    async fn abort_others(&self, _run: &Run) -> Result<()> {
+        Ok(())
+    }
+
+    /// Has packets of the largest size go to the database and back. With a wrong MTU, only small statements work.
+    async fn echo(&self) -> Result<()> {
+        Ok(())
+    }
+
+    /// The highest [rank](Delivery::rank) of the runs that have delivered with a key.
+    async fn highest_rank(&self) -> Result<u64> {
+        Ok(0)
+    }
+
+    fn is_closed(&self) -> bool {
+        false
+    }
+}
+
+/// What a transaction does to a run's progress.
+pub struct Change<'a> {
+    pub run: &'a Run,
+    pub from: Version,
+    pub to: Version,
+    /// Whether a copy is kept of the run's receipt as it was before.
+    pub keeps_receipt: bool,
+}
+
+/// One batch of a saved version.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    /// Its sink's place in [`Run::sinks`].
+    pub sink: usize,
+    pub version: Version,
+    pub batch: &'a SinkBatch,
 }
 
 /// A run, with those of its sinks that go to one connection.
@@ -93,7 +129,6 @@ pub struct Run {
     pub id: String,
     pub uid: String,
     pub connection: String,
-    pub submitted_at_ms: u64,
     pub sinks: Vec<Delivery>,
 }
 
@@ -112,6 +147,8 @@ pub struct Committed {
     pub progress: Progress,
     /// The sum of the run's latest receipts, as far back as each has followed the one before.
     pub receipt: Option<Receipt>,
+    /// Why none of this is known, though it is of other runs.
+    pub failure: Option<String>,
 }
 
 /// Whether tables have rows of a run. Of two tables, the greater counts.
@@ -125,7 +162,7 @@ pub enum Traces {
 }
 
 /// What a database has got of some versions of a run.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Receipt {
     /// The version before the first of them.
     pub after: Version,
@@ -155,12 +192,6 @@ pub enum RetryableFailure {
     Locked,
     #[error("another worker is delivering the same versions")]
     Fenced,
-    /// With the values of the run's row in the progress table, but for the version.
-    #[error(
-        "baton_progress has lost this run's row, or the run was restored without one. If the tables should get all its rows, run `baton redeliver RUN`. \
-         Otherwise put the row back, with the last version N that must not come again: ({0}, N)"
-    )]
-    LostProgress(String),
     #[error("{0}")]
     Unread(String, Wanted),
     #[error("{0}")]

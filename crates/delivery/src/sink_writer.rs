@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{OnceCell, watch},
     task::{AbortHandle, JoinSet},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -29,8 +29,8 @@ use crate::{
     pool::Pool,
     restored::{Comparisons, has_let_go},
     restraint::OpenTransactions,
-    sink::{Committed, Result, RetryableFailure, Run, Session},
-    transaction,
+    sink::{Committed, KINDS, Kind, Result, RetryableFailure, Run, Session},
+    transaction::PageRows,
 };
 
 /// So many runs are written at once. Each holds one page and one batch in memory, and gives up its turn after it.
@@ -72,6 +72,8 @@ pub struct Delivered {
     progress: BTreeMap<String, Progress>,
     /// Those that another cluster has delivered last.
     foreign: BTreeSet<String>,
+    /// Those that it could not be asked about, with the reason.
+    unknown: BTreeMap<String, String>,
 }
 
 /// How much of what is saved one page has taken to the database.
@@ -127,6 +129,10 @@ impl SinkWriter {
         }
     }
 
+    pub fn kind(&self) -> &'static Kind {
+        &KINDS[self.connection.kind]
+    }
+
     /// The cluster's, as receipts have it.
     pub async fn identity(&self) -> Result<&str> {
         Ok(self
@@ -139,6 +145,7 @@ impl SinkWriter {
     pub async fn progress(&self, uids: &[&str], after: Option<Instant>) -> Result<Delivered> {
         let mut delivered = Delivered::default();
         for (uid, mut found) in self.committed(uids, after).await? {
+            delivered.unknown.extend(found.failure.take().map(|failure| (uid.clone(), failure)));
             let Some(id) = &found.id else { continue };
             if let Some(theirs) = self.foreign_receipt(&found).await? {
                 found.progress.version = self.shared_versions(id, &uid, theirs).await?;
@@ -147,6 +154,17 @@ impl SinkWriter {
             delivered.progress.insert(uid, found.progress);
         }
         Ok(delivered)
+    }
+
+    /// Whether this worker can ask about the run.
+    pub async fn can_ask(&self, uid: &str) -> bool {
+        self.progress(&[uid], None).await.is_ok_and(|found| found.unknown.is_empty())
+    }
+
+    /// What was last known of a run that cannot be asked about.
+    fn last_known(&self, uid: String) -> Option<(String, Version)> {
+        let version = *self.report.borrow().delivered.get(&uid)?;
+        Some((uid, version))
     }
 
     /// It also fails if rows would not get to the database.
@@ -173,11 +191,13 @@ impl SinkWriter {
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
         let found = if runs.is_empty() { Ok(Delivered::default()) } else { self.progress(&uids, None).await };
-        let Ok(Delivered { progress, foreign }) = found.map_err(|failure| self.note_retry_status(failure.to_string()))
+        let Ok(Delivered { progress, foreign, unknown }) =
+            found.map_err(|failure| self.note_retry_status(failure.to_string()))
         else {
             return Vec::new();
         };
         let mut delivered = Progress::versions(&progress);
+        delivered.extend(unknown.into_keys().filter_map(|uid| self.last_known(uid)));
         // A cluster that is restored from this one could not compare a third's receipt for rows that are gone.
         let needs_takeover = |run: &RunStatus| foreign.contains(&run.uid) && has_let_go(run);
         // Release 0.1 did not note its marks.
@@ -207,7 +227,7 @@ impl SinkWriter {
 
     fn run_of(&self, run: &RunStatus) -> Run {
         let (id, uid, connection) = (run.id.clone(), run.uid.clone(), self.connection.name.clone());
-        Run { id, uid, connection, submitted_at_ms: run.submitted_at_ms, sinks: run.deliveries.clone() }
+        Run { id, uid, connection, sinks: run.deliveries.clone() }
     }
 
     /// Returns when the database has all that is saved, and no more has soon followed.
@@ -220,12 +240,19 @@ impl SinkWriter {
                 sent.map_err(RetryableFailure::Other)?
             };
             let outcome = self.writers.lend(&*self.connection.sink, None, send).await;
+            let committed_at = Instant::now();
             was_locked = matches!(outcome, Err(RetryableFailure::Locked));
             self.note_failure(&run, outcome.as_ref().err(), first_failure.is_some_and(|at| at.elapsed() >= LASTING));
             match outcome {
                 Ok(Sent::Nothing) => return,
                 Ok(Sent::All(version)) if !self.saves_more_soon(&run, version).await => return,
-                Ok(_) => (retry, first_failure) = (FIRST_RETRY, None),
+                Ok(Sent::All(_)) => {
+                    (retry, first_failure) = (FIRST_RETRY, None);
+                    if let Some(interval) = self.kind().commit_interval {
+                        sleep_until(committed_at + interval).await;
+                    }
+                }
+                Ok(Sent::Part) => (retry, first_failure) = (FIRST_RETRY, None),
                 Err(_) => {
                     first_failure.get_or_insert_with(Instant::now);
                     sleep(retry).await;
@@ -250,7 +277,9 @@ impl SinkWriter {
         }
         // Never from memory: a commit may have worked though its answer was lost, or been undone by a restore.
         let found = session.progress(&run.connection, &[&run.uid]).await?.remove(&run.uid).unwrap_or_default();
-        if found.id.is_some() {
+        if let Some(failure) = found.failure {
+            return Err(RetryableFailure::Unread(failure, Wanted::Progress));
+        } else if found.id.is_some() {
             self.worker.note_mark(&run.id, &run.uid, &run.connection).await?;
         }
         if let Some(theirs) = self.foreign_receipt(&found).await? {
@@ -272,7 +301,7 @@ impl SinkWriter {
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, Sent::Nothing)),
             Err(refusal) => return Err(RetryableFailure::unread(refusal, wanted)),
         };
-        transaction::write(self, &*session, run, delivered, &page).await?;
+        PageRows::new(self, run, &page).write(&*session, delivered).await?;
         let sent = match page.versions.last() {
             None => Sent::Nothing,
             Some(last) if last.version < page.status.saved_version => Sent::Part,
@@ -289,7 +318,17 @@ impl Database for SinkWriter {
         let ask = async move {
             let uids = Vec::from_iter(uids.iter().map(String::as_str));
             let found = timeout(QUESTION_TIME, self.progress(&uids, Some(asked_at))).await;
-            found.unwrap_or(Err(RetryableFailure::Timeout)).map(|it| it.progress).map_err(|failure| failure.to_string())
+            let Delivered { mut progress, mut unknown, .. } =
+                found.unwrap_or(Err(RetryableFailure::Timeout)).map_err(|failure| failure.to_string())?;
+            if let [uid] = uids[..]
+                && let Some(failure) = unknown.remove(uid)
+            {
+                return Err(failure);
+            }
+            // In a list, one run's table must not put the others in doubt.
+            let known = unknown.into_keys().filter_map(|uid| self.last_known(uid));
+            progress.extend(known.map(|(uid, version)| (uid, Progress { version, ..Progress::default() })));
+            Ok(progress)
         };
         ask.boxed()
     }

@@ -1,117 +1,131 @@
 //! Writes saved versions to a sink: in order, and each in one transaction with the progress that counts it.
 //!
-//! A version's rows are fetched and appended one batch at a time, so a sink writer never holds all of a large one.
+//! A version's rows are fetched one batch at a time, so a sink writer never holds all of a large one.
 
+use arrow::datatypes::SchemaRef;
 use baton_frontend::schema_of;
 use baton_protocol::{
     Version,
-    checkpoint::SinkBatch,
     delivery::{Delivery, Wanted},
     view::{Page, SavedVersion},
 };
+use bytes::Bytes;
 
 use crate::{
     sandboxed::Encoded,
-    sink::{KINDS, Origin, Receipt, Result, RetryableFailure, Run, Session},
+    sink::{Change, Origin, Receipt, Result, RetryableFailure, Rows, Run, Session},
     sink_writer::SinkWriter,
 };
 
-/// Writes a page that begins right after the version `delivered`. Versions without rows share the transaction of the
-/// next that has some.
-pub async fn write(
-    writer: &SinkWriter,
-    session: &dyn Session,
-    run: &Run,
-    mut delivered: Version,
-    page: &Page,
-) -> Result<()> {
-    if let Some(loss) = page.status.loss_of(page.status.first_version().max(delivered + 1)) {
-        return Err(RetryableFailure::Other(loss));
+/// Versions share a commit up to about so many stored bytes, as a failure wastes all of that work.
+const SHARED_BYTES: u64 = 1 << 30;
+
+/// Where a transaction gets its rows: a page of a run.
+pub struct PageRows<'a> {
+    pub writer: &'a SinkWriter,
+    pub run: &'a Run,
+    page: &'a Page,
+    /// Where the page has each of the run's sinks.
+    positions: Vec<usize>,
+}
+
+impl<'a> PageRows<'a> {
+    pub fn new(writer: &'a SinkWriter, run: &'a Run, page: &'a Page) -> Self {
+        let position = |sink: &Delivery| page.columns.sinks.iter().position(|table| table.name == sink.sink);
+        let positions = run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")).collect();
+        Self { writer, run, page, positions }
     }
-    let positions = positions(run, page);
-    let table = |(sink, &position): (_, &usize)| Ok((sink, schema_of(&page.columns.sinks[position].arrow)?));
-    let tables = run.sinks.iter().zip(&positions).map(table).collect::<Result<Vec<_>>>()?;
-    // Each time, as a table may have been dropped.
-    session.prepare(&tables).await?;
-    let mut skipped = 0;
-    for (saved, expected) in page.versions.iter().zip(page.status.first_version().max(delivered + 1)..) {
-        assert_eq!(saved.version, expected, "a page holds consecutive versions from the one asked for");
-        if is_empty(run, page, saved) && page.versions.last().is_some_and(|last| last.version > saved.version) {
-            skipped ^= digest(writer, run, page, saved).await?;
-            continue;
+
+    /// Writes the page, which begins right after the version `delivered`. Versions without rows share the transaction of the next.
+    pub async fn write(&self, session: &dyn Session, mut delivered: Version) -> Result<()> {
+        let Self { writer, run, page, .. } = *self;
+        let first = page.status.first_version().max(delivered + 1);
+        if let Some(loss) = page.status.loss_of(first) {
+            return Err(RetryableFailure::Other(loss));
         }
-        if !session.begin(run, delivered, saved.version).await? {
-            return Err(RetryableFailure::Fenced);
-        }
-        let _open = writer.open_transactions.add(&run.uid, delivered);
-        let keeps_receipt = writer.comparisons.is_receipt_due(&page.status, delivered);
-        if keeps_receipt {
-            session.keep_receipt(run).await?;
-        }
-        let mut receipt = Receipt {
-            after: delivered,
-            last: saved.version,
-            digest: std::mem::take(&mut skipped),
-            cluster: writer.identity().await?.into(),
+        let is_in_order = page.versions.iter().zip(first..).all(|(saved, expected)| saved.version == expected);
+        assert!(is_in_order, "a page holds consecutive versions from the one asked for");
+        let table = |(at, sink)| Ok((sink, self.schema(at)?));
+        let mut tables = run.sinks.iter().enumerate().map(table).collect::<Result<Vec<_>>>()?;
+        let (may_share, mut bytes) = (writer.kind().commit_interval.is_some(), 0);
+        let ends_transaction = |saved: &SavedVersion| {
+            bytes += self.batches(saved).map(|rows| rows.batch.stored_bytes()).sum::<u64>();
+            let is_last = if may_share { bytes >= SHARED_BYTES } else { !self.is_empty(saved) };
+            bytes = if is_last { 0 } else { bytes };
+            is_last
         };
-        for ((sink, schema), &position) in tables.iter().zip(&positions) {
-            let mut of_rows = 0;
-            for batch in &saved.sinks[position] {
-                let rows = encode(writer, run, page, (saved.version, position, batch)).await?;
-                of_rows ^= writer.write(run, saved.version, session.append(run, sink, schema, rows)).await?;
+        for versions in Vec::from_iter(page.versions.split_inclusive(ends_transaction)) {
+            let (from, to) = (delivered, versions[versions.len() - 1].version);
+            let change = Change { run, from, to, keeps_receipt: writer.comparisons.is_receipt_due(&page.status, from) };
+            session.begin(&change, &std::mem::take(&mut tables)).await?;
+            let _open = writer.open_transactions.add(&run.uid, from);
+            let batches = Vec::from_iter(versions.iter().flat_map(|saved| self.batches(saved)));
+            let digest = self.combine(versions, session.stage(self, &batches).await?);
+            let receipt = Receipt { after: from, last: to, digest, cluster: writer.identity().await?.into() };
+            writer.write(run, to, session.commit(&change, &receipt)).await?;
+            if change.keeps_receipt {
+                writer.comparisons.note_kept_receipt(run, from);
             }
-            receipt.digest ^= in_sink(position, saved.version, of_rows);
+            delivered = to;
         }
-        writer.write(run, saved.version, session.commit(run, &receipt)).await?;
-        if keeps_receipt {
-            writer.comparisons.note_kept_receipt(run, delivered);
-        }
-        delivered = saved.version;
+        Ok(())
     }
-    Ok(())
-}
 
-/// What the receipt for one version of the page would have.
-pub async fn digest(writer: &SinkWriter, run: &Run, page: &Page, saved: &SavedVersion) -> Result<u64> {
-    let mut digest = 0;
-    for position in positions(run, page) {
-        let mut of_rows = 0;
-        for batch in &saved.sinks[position] {
-            let mut rows = encode(writer, run, page, (saved.version, position, batch)).await?;
-            while let Some((piece, rest)) = rows.next().await? {
-                (rows, of_rows) = (rest, of_rows ^ (KINDS[writer.connection.kind].digest)(&piece));
+    /// What the receipt for one version of the page would have.
+    pub async fn digest(&self, saved: &SavedVersion) -> Result<u64> {
+        let mut digests = Vec::new();
+        for rows in Vec::from_iter(self.batches(saved)) {
+            let (mut pieces, mut digest) = (self.encode(rows).await?, 0);
+            while let Some((piece, rest)) = pieces.next().await? {
+                (pieces, digest) = (rest, digest ^ (self.writer.kind().digest)(&piece));
+            }
+            digests.push(digest);
+        }
+        Ok(self.combine(std::slice::from_ref(saved), digests))
+    }
+
+    pub fn is_empty(&self, saved: &SavedVersion) -> bool {
+        self.batches(saved).next().is_none()
+    }
+
+    /// The columns of the sink at this place in [`Run::sinks`].
+    pub fn schema(&self, sink: usize) -> Result<SchemaRef> {
+        Ok(schema_of(&self.page.columns.sinks[self.positions[sink]].arrow)?)
+    }
+
+    /// In their wire form.
+    pub async fn read(&self, Rows { sink, version, batch }: Rows<'_>) -> Result<Bytes> {
+        let (Self { writer, run, .. }, position) = (self, self.positions[sink]);
+        let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
+        // Rows that are in the page must stay out of the report.
+        let wanted = batch.file().map_or(Wanted::Page(version), |_| Wanted::Rows(position, batch.clone()));
+        writer.read(run, &wanted, reading).await.map_err(|it| RetryableFailure::unread(it, wanted))
+    }
+
+    pub async fn encode(&self, rows: Rows<'_>) -> Result<Encoded> {
+        let columns = self.page.columns.sinks[self.positions[rows.sink]].arrow.clone();
+        let (id, uid) = (self.run.id.clone(), self.run.uid.clone());
+        let origin = Origin { id, uid, version: rows.version, offset: rows.batch.offset };
+        Encoded::start(self.writer.connection.kind, columns, self.read(rows).await?, origin).await
+    }
+
+    fn batches<'b>(&'b self, saved: &'b SavedVersion) -> impl Iterator<Item = Rows<'b>> {
+        self.positions.iter().enumerate().flat_map(move |(sink, &position)| {
+            saved.sinks[position].iter().map(move |batch| Rows { sink, version: saved.version, batch })
+        })
+    }
+
+    /// The digest of some versions, from those of their batches. It leaves the sign's bit free.
+    fn combine(&self, versions: &[SavedVersion], of_batches: Vec<u64>) -> u64 {
+        let (mut of_batches, mut digest) = (of_batches.into_iter(), 0);
+        for saved in versions {
+            for &position in &self.positions {
+                let of_rows = of_batches.by_ref().take(saved.sinks[position].len()).fold(0, |all, one| all ^ one);
+                // Or two sinks with the same rows would cancel out.
+                let parts = [position as u64, saved.version, of_rows].map(u64::to_le_bytes);
+                digest ^= baton_digest::Digest::of_parts(parts).0 as u64 >> 1;
             }
         }
-        digest ^= in_sink(position, saved.version, of_rows);
+        digest
     }
-    Ok(digest)
-}
-
-pub fn is_empty(run: &Run, page: &Page, saved: &SavedVersion) -> bool {
-    positions(run, page).iter().all(|&position| saved.sinks[position].is_empty())
-}
-
-/// Digests are combined by XOR, so two sinks with the same rows must have different ones. It leaves the sign's bit free.
-fn in_sink(position: usize, version: Version, of_rows: u64) -> u64 {
-    baton_digest::Digest::of_parts([position as u64, version, of_rows].map(u64::to_le_bytes)).0 as u64 >> 1
-}
-
-/// Where the page has each of the run's sinks.
-fn positions(run: &Run, page: &Page) -> Vec<usize> {
-    let position = |sink: &Delivery| page.columns.sinks.iter().position(|table| table.name == sink.sink);
-    run.sinks.iter().map(|sink| position(sink).expect("a page has each sink")).collect()
-}
-
-async fn encode(
-    writer: &SinkWriter,
-    run: &Run,
-    page: &Page,
-    (version, position, batch): (Version, usize, &SinkBatch),
-) -> Result<Encoded> {
-    let reading = writer.worker.sink_rows(&run.id, &run.uid, position, batch);
-    // Rows that are in the page must stay out of the report.
-    let wanted = batch.file().map_or(Wanted::Page(version), |_| Wanted::Rows(position, batch.clone()));
-    let rows = writer.read(run, &wanted, reading).await.map_err(|it| RetryableFailure::unread(it, wanted))?;
-    let (id, uid, columns) = (run.id.clone(), run.uid.clone(), page.columns.sinks[position].arrow.clone());
-    Encoded::start(writer.connection.kind, columns, rows, Origin { id, uid, version, offset: batch.offset }).await
 }

@@ -12,9 +12,10 @@ use baton_coordinator::DeliveredRequest;
 use baton_digest::Digest;
 use baton_protocol::{
     Version,
+    access::Sources,
     bounds::MAX_REPORTED_RUNS,
     copies::Member,
-    delivery::{Destination, Progress, REPORTS, Report, variable},
+    delivery::{Destination, Progress, REPORTS, Report, is_delta, variable},
     record::RunRecord,
     stored,
     view::{Diagnostic, Refusal, RunStatus},
@@ -22,28 +23,46 @@ use baton_protocol::{
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 
-use crate::{Parts, ProgressReply, ProgressRequest, Worker, unavailable};
+use crate::{Parts, ProgressReply, ProgressRequest, Worker, rights::check_place, unavailable};
 
 const SINK_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a status waits for the database to confirm a number. Then it says that the number is in doubt.
 const CONFIRMING_TIME: Duration = Duration::from_secs(2);
 
 /// Where a workflow's sinks go, given each with its line and column. A connection that no worker has ever had is an
-/// error.
+/// error, and so is a path at which the rows of these `sources` may not be written.
 pub(crate) async fn destinations(
-    parts: &Parts,
+    worker: &Worker,
     named: Vec<(Destination, usize, usize)>,
+    sources: &Sources,
 ) -> Result<Vec<Destination>, Refusal> {
-    let mut diagnostics = Vec::new();
-    for (Destination { connection, .. }, line, column) in &named {
-        if !parts.connections.contains(connection) && report(parts, connection).await.map_err(unavailable)?.is_none() {
-            let cause = format!("no worker has a connection called `{connection}`");
+    let (parts, mut diagnostics) = (&*worker.parts, Vec::new());
+    for (Destination { connection, table, .. }, line, column) in &named {
+        let mut refuse =
+            |cause, hint| diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint, mend: None });
+        if is_delta(connection) {
+            worker.clearance.check_place(table)?;
+            match worker.deliverer().map_err(Refusal::Unavailable)?.locate(table).await {
+                Ok(place) => {
+                    let binding = worker.clearance.restrictions.over(sources, &Default::default());
+                    check_place(&worker.clearance, &binding, &place)?;
+                }
+                Err(cause) => refuse(cause, "an operator names the roots of tables with --allow-write".into()),
+            }
+        } else if !parts.connections.contains(connection)
+            && report(parts, connection).await.map_err(unavailable)?.is_none()
+        {
             let hint = format!("an operator sets {} to the database's URL, for the workers", variable(connection));
-            diagnostics.push(Diagnostic { line: *line, column: *column, cause, hint, mend: None });
+            refuse(format!("no worker has a connection called `{connection}`"), hint);
         }
     }
-    let destinations = named.into_iter().map(|(destination, ..)| destination).collect();
-    if diagnostics.is_empty() { Ok(destinations) } else { Err(Refusal::Diagnostics(diagnostics)) }
+    if !diagnostics.is_empty() {
+        return Err(Refusal::Diagnostics(diagnostics));
+    }
+    let mut destinations = Vec::from_iter(named.into_iter().map(|(destination, ..)| destination));
+    destinations.iter().try_for_each(|destination| worker.clearance.check_connection(&destination.connection))?;
+    worker.rank(&mut destinations).await.map_err(unavailable)?;
+    Ok(destinations)
 }
 
 /// Says how far the sinks of these runs have been delivered. It costs nothing if none goes to a database.
@@ -262,7 +281,8 @@ pub(crate) async fn report(parts: &Parts, connection: &str) -> Result<Option<Rep
 #[test]
 fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
     let uid = |number: usize| Digest(number as u128).to_string();
-    let destination = Destination { sink: "s".into(), connection: "claims".into(), table: "t".into(), key: vec![] };
+    let destination =
+        Destination { sink: "s".into(), connection: "claims".into(), table: "t".into(), ..Default::default() };
     let run = |number| RunStatus {
         id: format!("run-{number}"),
         uid: uid(number),

@@ -16,6 +16,7 @@
 //! | `provenance` | a run's workflow, parameters and pinned files |
 //! | `request`, `room`, `stalls` | the threads and the memory that one request may take |
 //! | `deliveries`, `sink_writers` | how far sinks have been delivered to a database; having it asked anew |
+//! | `deliverer`, `ranks` | what any worker does for delivery; which of two runs with a `key` is the later |
 //! | `workers`, `metrics` | the fleet, and this worker's own figures |
 //! | `rights` | revoked tokens, and the restrictions of all workers |
 //! | `backup`, `restore` | handing out all runs with their files, and taking them in |
@@ -24,6 +25,7 @@ mod amend;
 mod backup;
 mod capture;
 mod cuts;
+mod deliverer;
 mod deliveries;
 mod explain;
 mod forks;
@@ -35,6 +37,7 @@ mod pages;
 mod progress_marks;
 mod provenance;
 mod query;
+mod ranks;
 mod readers;
 mod refresh;
 mod request;
@@ -69,6 +72,7 @@ pub use baton_columns::ipc::{
 
 pub use crate::{
     capture::{Decode, Readable, Reading},
+    deliverer::{Deliverer, DelivererReply, DelivererRequest},
     forks::{KeyPath, Question},
     metrics::WorkerMetrics,
     request::AUDIT_TARGET,
@@ -91,6 +95,7 @@ pub struct Worker {
     room: Arc<Room>,
     /// The databases that inputs can be read from, by connection.
     readables: Arc<parking_lot::Mutex<std::collections::BTreeMap<String, Arc<dyn Readable>>>>,
+    deliverer: Arc<std::sync::OnceLock<Arc<dyn Deliverer>>>,
     /// Held while a request has a run planned again, so that all such requests together take one thread.
     planning: Arc<tokio::sync::Mutex<()>>,
     /// Held while a submission with long lists of files is stored.
@@ -146,6 +151,7 @@ impl Worker {
             uploads: Arc::default(),
             room,
             readables: Arc::default(),
+            deliverer: Arc::default(),
             planning: Arc::default(),
             storing: Arc::default(),
             request: None,

@@ -99,6 +99,22 @@ impl Worker {
         self.has_right_to_deliver(record).await
     }
 
+    /// Refuses to write the run's rows to a table that is really at `place`. See [`check_place`].
+    pub async fn may_write(&self, id: &str, uid: &str, place: &str) -> Result<(), Refusal> {
+        let restrictions = self.restrictions().await?;
+        if restrictions.is_empty() {
+            return Ok(());
+        }
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut Some(uid.into())).await?;
+        let groups = match &self.parts.submissions.load(record).await?.groups {
+            Groups::Known(groups) => groups.as_deref().map(Into::into),
+            Groups::Unknown => Some([].into()),
+        };
+        let binding = restrictions.over(&*self.sources_of(record).await?, &record.real_places);
+        check_place(&Clearance { restrictions: restrictions.into(), groups }, &binding, place)
+    }
+
     async fn has_right_to_deliver(&self, record: &RunRecord) -> Result<bool, Refusal> {
         let binding = self.restrictions_over(record).await?;
         if binding.is_empty() {
@@ -160,4 +176,15 @@ impl Worker {
         let in_force = restrictions.data.iter().filter(|it| it.is_in_force());
         baton_connectors::guard_links_into(in_force.map(|it| (&*it.name, &*it.real_name)));
     }
+}
+
+/// A run's `submitter` must be allowed to read the table at `place`, and nobody may be who does not meet the restrictions that bind the run.
+pub(crate) fn check_place(submitter: &Clearance, binding: &Restrictions, place: &str) -> Result<(), Refusal> {
+    submitter.check_place(place)?;
+    if binding.iter().all(|it| submitter.restrictions.is_as_closed_as(place, it)) {
+        return Ok(());
+    }
+    Err(Refusal::Forbidden(format!(
+        "the run reads restricted data, and more groups may read {place}; an operator restricts that with --restrict-data"
+    )))
 }

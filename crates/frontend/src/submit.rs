@@ -99,7 +99,7 @@ impl Worker {
         (submission, summary, sources): (&Submission, Summary, Sources),
     ) -> Result<Facts, Refusal> {
         let parts = &self.parts;
-        let facts = Facts {
+        Ok(Facts {
             edition: baton_protocol::edition::EDITION,
             name: summary.name.as_str().into(),
             owner: request.owner.as_str().into(),
@@ -108,19 +108,14 @@ impl Worker {
             // It covers the names of the copies, which are files of the run.
             submission: Digest(0),
             request: request.digest(),
-            destinations: deliveries::destinations(parts, summary.destinations).await?,
+            destinations: deliveries::destinations(self, summary.destinations, &sources).await?,
             sources,
             revocation: self.last_revocation(&request.owner).await,
             settings: params::in_a_line(&submission.definition.params).into(),
             parent: None,
             stops_after: None,
             timetable: submission.definition.inputs.iter().filter_map(|it| Some(it.topic.as_ref()?.timetable)).max(),
-        };
-        facts
-            .destinations
-            .iter()
-            .try_for_each(|destination| self.clearance.check_connection(&destination.connection))?;
-        Ok(facts)
+        })
     }
 
     /// See [`Submission::copy_small_inputs`].

@@ -8,7 +8,7 @@ use baton_cluster::{
     rpc::{Rpc, refuse, serve},
 };
 use baton_coordinator::{CoordinatorService, DeliveredRequest, RefreshRequest};
-use baton_frontend::{ProgressRequest, Worker};
+use baton_frontend::{DelivererRequest, ProgressRequest, Worker};
 use baton_inputs::Inputs;
 use baton_net::{Service, Tag};
 use baton_runtime::{Executors, Message};
@@ -61,6 +61,7 @@ impl Service for Dispatcher {
             Some(baton_runtime::Request::SERVICE) => serve(&bytes, |it| executors.answer(it)).await,
             Some(baton_coordinator::Request::SERVICE) => serve(&bytes, |it| coordinator.answer(it)).await,
             Some(ProgressRequest::SERVICE) => serve(&bytes, |it| worker.sink_writers().answer(it)).await,
+            Some(DelivererRequest::SERVICE) => serve(&bytes, |it| worker.answer_as_deliverer(it)).await,
             Some(DeliveredRequest::SERVICE) => serve(&bytes, |it| worker.delivered(it)).await,
             Some(RefreshRequest::SERVICE) => serve(&bytes, |it| Box::pin(worker.refresh_inputs(it))).await,
             _ => refuse("there is no such service"),
@@ -87,6 +88,7 @@ mod tests {
         decode_as_call::<baton_runtime::Request>(bytes);
         decode_as_call::<baton_coordinator::Request>(bytes);
         decode_as_call::<baton_frontend::ProgressRequest>(bytes);
+        decode_as_call::<baton_frontend::DelivererRequest>(bytes);
         decode_as_call::<baton_coordinator::DeliveredRequest>(bytes);
         decode_as_call::<baton_coordinator::RefreshRequest>(bytes);
         let _ = baton_runtime::Message::decode(bytes);

@@ -145,6 +145,8 @@ pub enum Check {
     Written,
     /// The sink of the same name has this key twice, or it has a NULL.
     Key,
+    /// It has the rows of the sink with its name that have an empty text under `partition_by`.
+    Partition,
 }
 
 impl Graph {
@@ -161,6 +163,7 @@ impl Sink {
             None => "sink",
             Some(Check::Written) => "check",
             Some(Check::Key) => "key of",
+            Some(Check::Partition) => "partitions of",
         }
     }
 }

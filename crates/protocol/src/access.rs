@@ -152,6 +152,12 @@ impl Clearance {
         applying.try_for_each(|it| self.require(it, "the connection"))
     }
 
+    /// Refuses a place for a table, if the client could not read that.
+    pub fn check_place(&self, place: &str) -> Result<(), Refusal> {
+        let mut applying = self.restrictions.data.iter().filter(|it| it.is_in_force() && it.overlaps(Path::new(place)));
+        applying.try_for_each(|it| self.require(it, "the data in"))
+    }
+
     /// Whether the client is in one of its groups, or needs none.
     pub fn meets(&self, restriction: &Restriction) -> bool {
         self.groups.as_ref().is_none_or(|own| own.iter().any(|group| restriction.groups.contains(group)))

@@ -8,9 +8,13 @@
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most workers that one run is spread over.
 pub const MAX_RUN_WORKERS: usize = 2048;
-/// The most sinks of one workflow that go to a database.
+/// The most sinks of one workflow that go to a database or a lake.
 pub const MAX_DESTINATIONS: usize = 64;
-/// The most that the names in such a sink's key take as JSON.
+/// The most of those that go to Delta tables.
+pub const MAX_DELTA_TABLES: usize = 16;
+/// The longest path of such a table. It has nothing that JSON would escape.
+pub const MAX_TABLE_PATH_BYTES: usize = 800;
+/// The most that the names in such a sink's key, or its `partition_by`, take as JSON.
 pub const MAX_KEY_BYTES: usize = 256;
 /// The most shards of one run that have left slow workers.
 pub const MAX_MOVED_SHARDS: usize = 8192;
@@ -95,7 +99,18 @@ mod tests {
         let crowded = Some((long(MAX_LABEL_BYTES), MOST));
         let shortfall = Shortfall { table_bytes: MOST, wanted_workers: usize::MAX, full_disks, crowded };
         let key = vec![long(MAX_KEY_BYTES)];
-        let destination = Destination { sink: long(128), connection: long(24), table: long(127), key };
+        let destination = Destination {
+            sink: long(128),
+            connection: long(24),
+            table: long(127),
+            key,
+            rank: MOST,
+            partition_by: vec![],
+        };
+        let (table, partition_by) = (long(MAX_TABLE_PATH_BYTES), destination.key.clone());
+        let in_lake = Destination { table, partition_by, key: vec![], ..destination.clone() };
+        let destinations =
+            [vec![destination; MAX_DESTINATIONS - MAX_DELTA_TABLES], vec![in_lake; MAX_DELTA_TABLES]].concat();
         let amendment =
             Amendment { id: long(128), version: MOST, table: usize::MAX, rows: DIGEST, by: full(), at_ms: MOST };
         let record = RunRecord {
@@ -108,7 +123,7 @@ mod tests {
                 submitted_at_ms: MOST,
                 submission: DIGEST,
                 request: DIGEST,
-                destinations: vec![destination; MAX_DESTINATIONS],
+                destinations,
                 sources: Sources {
                     root: "\u{1}".repeat(MAX_PATH_BYTES),
                     paths: vec![long(MAX_SOURCE_BYTES)],

@@ -1,4 +1,4 @@
-//! Sinks whose rows also go to a table in a database, and what the catalog says of how far they have come.
+//! Sinks whose rows also go to a table in a database or a lake, and what the catalog says of how far they have come.
 //!
 //! For each connection one worker is the **sink writer**. Only the database says what has been delivered: a [`Report`]
 //! is for people to read, and for other workers to see that the sink writer is alive, and what it fails to do.
@@ -18,6 +18,8 @@ use crate::{
 /// The catalog has a [`Report`] under this and the connection's name.
 pub const REPORTS: &str = "sink_writers/";
 
+const DELTA: &str = "delta.";
+
 /// The table in which a database keeps how far each run has come.
 pub const PROGRESS_TABLE: &str = "baton_progress";
 
@@ -34,7 +36,18 @@ pub fn is_valid_connection(name: &str) -> bool {
     (1..=24).contains(&name.len()) && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
 }
 
-/// Whether a run's record has room for a key with these columns.
+/// What stands for the connection of a workflow's first, second or later Delta table, counted from 1. Each table has a progress of
+/// its own, as each connection has. No operator's connection has such a name.
+pub fn delta_connection(number: usize) -> String {
+    format!("{DELTA}{number}")
+}
+
+/// Whether this is a [`delta_connection`].
+pub fn is_delta(connection: &str) -> bool {
+    connection.starts_with(DELTA)
+}
+
+/// Whether a run's record has room for a key, or a `partition_by`, with these columns.
 pub fn has_room_for_key(columns: &[&str]) -> bool {
     serde_json::to_vec(columns).is_ok_and(|json| json.len() <= crate::bounds::MAX_KEY_BYTES)
 }
@@ -45,17 +58,23 @@ pub fn variable(connection: &str) -> String {
 }
 
 /// Where a sink's rows go.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destination {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database.
+    /// The name by which the workers know the database, or a [`delta_connection`].
     pub connection: String,
-    /// `table` or `schema.table`.
+    /// `table` or `schema.table`, or the path of a Delta table.
     pub table: String,
     /// The columns by which a row replaces another. Without any, rows are appended.
     #[serde(default)]
     pub key: Vec<String>,
+    /// With a key: the run's rows give way to those of runs with a higher rank, which were submitted later.
+    #[serde(default)]
+    pub rank: u64,
+    /// The columns by which a Delta table is partitioned.
+    #[serde(default)]
+    pub partition_by: Vec<String>,
 }
 
 /// How far a sink has been delivered, as `baton status` shows it.
@@ -63,13 +82,19 @@ pub struct Destination {
 pub struct Delivery {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database.
+    /// The name by which the workers know the database, or a [`delta_connection`].
     pub connection: String,
-    /// `table` or `schema.table`.
+    /// `table` or `schema.table`, or the path of a Delta table.
     pub table: String,
     /// The columns by which a row replaces another. Without any, rows are appended.
     #[serde(default)]
     pub key: Vec<String>,
+    /// See [`Destination::rank`]. Only the sink writer needs it.
+    #[serde(skip)]
+    pub rank: u64,
+    /// The columns by which a Delta table is partitioned.
+    #[serde(default)]
+    pub partition_by: Vec<String>,
     /// The newest version that the database had when it was last asked, or 0.
     pub version: Version,
     /// Why delivery waits.
@@ -136,13 +161,27 @@ pub enum Wanted {
     Page(Version),
     /// A batch that is in a file, of the sink at this position.
     Rows(usize, SinkBatch),
+    /// Its progress, where that is in a place of its own.
+    Progress,
 }
 
 impl Destination {
     /// The delivery, before any report.
     pub fn unreported(&self) -> Delivery {
-        let Self { sink, connection, table, key } = self.clone();
-        Delivery { sink, connection, table, key, version: 0, reason: None, rows_not_taken: None, values_adjusted: None }
+        let Self { sink, connection, table, key, rank, partition_by } = self.clone();
+        let (reason, rows_not_taken, values_adjusted) = Default::default();
+        Delivery {
+            sink,
+            connection,
+            table,
+            key,
+            rank,
+            partition_by,
+            version: 0,
+            reason,
+            rows_not_taken,
+            values_adjusted,
+        }
     }
 }
 
@@ -156,12 +195,13 @@ impl Delivery {
     /// that is how a restore or a failover looks while it lasts.
     pub fn backlog(&self, saved: Version) -> Option<String> {
         let Self { table, connection, version, .. } = self;
+        let place = if is_delta(connection) { format!("`{table}`") } else { format!("`{table}` in `{connection}`") };
         let why = self.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
         if *version < saved {
-            return Some(format!("`{table}` in `{connection}` has {version} of its {saved} versions{why}"));
+            return Some(format!("{place} has {version} of its {saved} versions{why}"));
         }
         let is_in_doubt = saved > 0 && self.reason.is_some();
-        is_in_doubt.then(|| format!("`{table}` in `{connection}` is not known to have its {saved} versions still{why}"))
+        is_in_doubt.then(|| format!("{place} is not known to have its {saved} versions still{why}"))
     }
 }
 

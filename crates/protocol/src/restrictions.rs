@@ -70,6 +70,16 @@ impl Restrictions {
         }
     }
 
+    /// Those in force that whoever reads at `place` must meet.
+    pub fn at<'a>(&'a self, place: &'a str) -> impl Iterator<Item = &'a Restriction> {
+        self.data.iter().filter(move |it| it.is_in_force() && it.holds(Path::new(place)))
+    }
+
+    /// Whether only those who meet `other` may read at `place`.
+    pub fn is_as_closed_as(&self, place: &str, other: &Restriction) -> bool {
+        self.at(place).any(|it| it.groups.iter().all(|group| other.groups.contains(group)))
+    }
+
     /// The date of the last lift, or 0.
     pub fn last_lift_ms(&self) -> u64 {
         self.iter().filter_map(|it| it.lifted_at_ms).max().unwrap_or(0)

@@ -21,7 +21,11 @@ mod unique;
 
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
-use baton_protocol::{delivery::Destination, params::Params, view::Diagnostic};
+use baton_protocol::{
+    delivery::{Destination, delta_connection},
+    params::Params,
+    view::Diagnostic,
+};
 use baton_types::InputSpec;
 use serde::{Deserialize, Serialize};
 
@@ -218,13 +222,24 @@ impl Workflow {
         tables.map(|table| table.name.value.to_string()).collect()
     }
 
-    /// The sinks that go to a database, each with the line and column of its connection's name.
+    /// The sinks that are delivered, each with the line and column of its connection's name or its path. It must have compiled.
     pub fn destinations(&self) -> Vec<(Destination, usize, usize)> {
-        let named = self.sections.sinks.iter().filter_map(|sink| {
-            let to = sink.destination.as_ref()?;
-            let [sink, connection, table] = [&sink.name, &to.connection, &to.table].map(|it| it.value.to_string());
-            let key = to.key.iter().map(|column| column.value.to_string()).collect();
-            Some((Destination { sink, connection, table, key }, to.connection.line, to.connection.column))
+        let (names, mut delta_tables) = (|all: &[file::Text]| all.iter().map(|it| it.value.to_string()).collect(), 0);
+        let named = self.sections.sinks.iter().filter_map(|section| {
+            let blank = Destination { sink: section.name.value.to_string(), ..Destination::default() };
+            if let Some(to) = &section.delta {
+                delta_tables += 1;
+                let table = to.path(&self.sections.params).expect("the path has been checked");
+                let (connection, partition_by) = (delta_connection(delta_tables), names(&to.partition_by));
+                return Some((Destination { connection, table, partition_by, ..blank }, to.path.line, to.path.column));
+            }
+            let to = section.destination.as_ref()?;
+            let [connection, table] = [&to.connection, &to.table].map(|it| it.value.to_string());
+            Some((
+                Destination { connection, table, key: names(&to.key), ..blank },
+                to.connection.line,
+                to.connection.column,
+            ))
         });
         named.collect()
     }

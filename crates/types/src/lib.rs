@@ -1,4 +1,4 @@
-//! What each Arrow type becomes in a plan, in a Parquet file and as text.
+//! What each Arrow type becomes in a plan, in a Parquet file, in a Delta table and as text.
 //!
 //! A column keeps its meaning, time zone and unit included, wherever it goes, or its type is refused by name. The
 //! functions in `mapping` decide that, each with a `match` that names every type, so a type that Arrow adds does not
@@ -28,7 +28,7 @@ pub use from_floats::{floats_to_exact, is_float_to_exact};
 pub use input::{ConnectedTable, CsvOptions, DeclaredColumn, InputSpec, Service, Topic, TopicStart, stands_for};
 pub use interval_texts::{interval_text, is_text_to_interval, read_interval, texts_to_intervals};
 pub use literal::parse_literal;
-pub use mapping::{Unsupported, check_zone, in_file, in_plan, in_stream};
+pub use mapping::{Unsupported, check_zone, in_delta, in_file, in_plan, in_stream};
 pub use narrow_floats::{may_overflow_a_float, to_narrow_floats};
 pub use nested::{convert_leaves, map_leaves, partly_cast};
 pub use text::{Style, cast_to_text, formatter, reversible_formatter};

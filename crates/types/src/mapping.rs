@@ -85,6 +85,38 @@ pub fn in_file(data_type: &DataType) -> Result<DataType, Unsupported> {
     })
 }
 
+/// The type that a plan's column has in a Delta table. Each holds all the values, but for nanoseconds.
+pub fn in_delta(data_type: &DataType) -> Result<DataType, Unsupported> {
+    map_leaves(data_type, &mut |leaf| {
+        let refused = || Err(Unsupported(format!("the type {leaf}, which a Delta table cannot hold")));
+        match leaf {
+            Boolean | Utf8 | Int8 | Int16 | Int32 | Int64 | Float32 | Float64 => Ok(leaf.clone()),
+            UInt8 => Ok(Int16),
+            UInt16 => Ok(Int32),
+            UInt32 => Ok(Int64),
+            UInt64 => Ok(Decimal128(20, 0)),
+            Float16 => Ok(Float32),
+            Binary | FixedSizeBinary(_) => Ok(Binary),
+            Date32 | Date64 => Ok(Date32),
+            Timestamp(_, zone) => Ok(Timestamp(Microsecond, zone.as_ref().map(|_| "UTC".into()))),
+            Decimal32(digits, scale)
+            | Decimal64(digits, scale)
+            | Decimal128(digits, scale)
+            | Decimal256(digits, scale) => {
+                if *digits <= 38 && u8::try_from(*scale).is_ok_and(|scale| scale <= *digits) {
+                    Ok(Decimal128(*digits, *scale))
+                } else {
+                    refused()
+                }
+            }
+            Null | Time32(_) | Time64(_) | Duration(_) | Interval(_) => refused(),
+            Union(..) | Struct(_) | List(_) | Map(..) => refused(),
+            LargeUtf8 | Utf8View | LargeBinary | BinaryView | Dictionary(..) | RunEndEncoded(..) => refused(),
+            LargeList(_) | ListView(_) | LargeListView(_) | FixedSizeList(..) => refused(),
+        }
+    })
+}
+
 /// Refuses a time zone that is neither an offset nor a name in the IANA database.
 pub fn check_zone(zone: &str) -> Result<(), Unsupported> {
     zone.parse::<Tz>().map(drop).map_err(|_| Unsupported(format!("the time zone `{zone:.60}`, which is not known")))

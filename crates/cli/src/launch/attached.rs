@@ -87,6 +87,7 @@ impl Attached {
             peer_tls: None,
             insecure: false,
             allow_data: Vec::new(),
+            allow_write: Vec::new(),
             restrict: <_>::default(),
             quota: Default::default(),
         };

@@ -138,6 +138,7 @@ impl Background {
             peer_tls: self.peer_tls(&host)?,
             insecure: self.file.insecure == Some(true),
             allow_data: self.file.allow_data.clone(),
+            allow_write: self.file.allow_write.clone(),
             restrict: self.file.restrict.clone(),
             quota: self.file.quota,
         };
@@ -166,8 +167,16 @@ impl Background {
         Ok(count)
     }
 
-    /// Takes in what workflows may read. A running worker would not hear of a change.
+    /// Takes in what workflows may read and write. A running worker would not hear of a change.
     fn apply_data_roots(&mut self, options: &UpOptions) -> Result<()> {
+        if let baton_delivery::Writable::Below(roots) = options.data.writable(&[&self.root])? {
+            if self.has_live_workers() && roots.names() != self.file.allow_write {
+                bail!(
+                    "the running workers write below other roots; run `baton down` first, or leave out --allow-write"
+                );
+            }
+            self.file.allow_write = roots.names().to_vec();
+        }
         let needs_some = options.secure && self.file.allow_data.is_empty();
         let Some(roots) = options.data.roots(needs_some, &[&self.root])? else { return Ok(()) };
         if self.has_live_workers() && roots.names() != self.file.allow_data {

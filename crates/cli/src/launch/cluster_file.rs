@@ -29,6 +29,8 @@ pub struct ClusterFile {
     pub insecure: Option<bool>,
     #[serde(default)]
     pub allow_data: Vec<String>,
+    #[serde(default)]
+    pub allow_write: Vec<String>,
     #[serde(flatten)]
     pub restrict: Restrict,
     #[serde(flatten)]

@@ -67,6 +67,7 @@ pub struct Settings {
     /// Whether they let in anyone.
     pub insecure: bool,
     pub allow_data: Vec<String>,
+    pub allow_write: Vec<String>,
     pub restrict: Restrict,
     pub quota: QuotaArgs,
 }
@@ -92,6 +93,7 @@ impl Node {
                 .args(["--bootstrap-expect", &settings.workers.to_string()])
                 .args(settings.quota.arguments())
                 .args(settings.allow_data.iter().flat_map(|root| ["--allow-data", root]))
+                .args(settings.allow_write.iter().flat_map(|root| ["--allow-write", root]))
                 .args(settings.restrict.arguments()),
             Role::Catalog => {
                 let members = settings.catalog.strip_prefix("etcd://");

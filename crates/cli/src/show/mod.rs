@@ -58,16 +58,18 @@ pub fn saved_of(saved: u64, limit: Option<u64>) -> String {
 
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
 pub fn delivery(delivery: &Delivery) -> String {
-    let Delivery { sink, connection, table, key: _, version, reason, rows_not_taken, values_adjusted } = delivery;
+    let Delivery { sink, connection, table, version, reason, rows_not_taken, values_adjusted, .. } = delivery;
+    let (place, limits) = match baton_protocol::delivery::is_delta(connection) {
+        true => (format!("the Delta table {table}"), "Delta holds no nanoseconds"),
+        false => (format!("the table {table} on {connection}"), "PostgreSQL holds no nanoseconds and no U+0000"),
+    };
     let adjusted = values_adjusted.filter(|&values| values > 0).map(|values| count(values, "value"));
-    let adjusted = adjusted
-        .map(|values| format!(", with {values} adjusted, as PostgreSQL holds no nanoseconds and no U+0000"))
-        .unwrap_or_default();
+    let adjusted = adjusted.map(|values| format!(", with {values} adjusted, as {limits}")).unwrap_or_default();
     let lacking = rows_not_taken.filter(|&rows| rows > 0).map(|rows| count(rows, "row"));
     let lacking =
         lacking.map(|rows| format!(", but for {rows} that a trigger dropped or put elsewhere")).unwrap_or_default();
     let reason = reason.as_ref().map(|reason| format!("; waiting: {reason}")).unwrap_or_default();
-    format!("{sink} is in the table {table} on {connection} up to version {version}{lacking}{adjusted}{reason}")
+    format!("{sink} is in {place} up to version {version}{lacking}{adjusted}{reason}")
 }
 
 /// Such as `1 row` or `12,000 rows`.

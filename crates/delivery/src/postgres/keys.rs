@@ -1,7 +1,7 @@
 //! Tables with a `key`: a row replaces the one that has its key, unless that is from a run that was submitted later.
 //!
-//! A row names its run in `_uid`, and the progress table says when that was submitted. That has a row of its own there, with the
-//! time as a negative `version`, which is committed with the run's first rows. A row of any other origin counts as older.
+//! A row names its run in `_uid`, and the progress table has that run's rank. That has a row of its own there, with the
+//! rank as a negative `version`, which is committed with the run's first rows. A row of any other origin counts as older.
 //!
 //! Runs take turns at a table. So each knows of all the later ones whose rows it can meet, and no two deadlock.
 
@@ -17,34 +17,58 @@ use crate::sink::{Result, RetryableFailure, Run};
 pub const ALIKE_KEYS: &str =
     "two keys of one version are equal in the table, by its types, its collation or its rounding";
 
-/// What comes before the run's uid in the row with its time.
+/// What comes before the run's uid in the row with its rank.
 const SUBMITTED: &str = "submitted ";
 /// Settings of the transaction, in which a statement counts the rows that it leaves alone. `RETURNING` has none of those.
 const OUTDATED: &str = "baton.outdated";
 const ALIKE: &str = "baton.alike";
 
+/// A sound writer is silent for so long only if it cannot read its rows, and then the others had better go first.
+const IDLE_TURN: &str = "10 s";
+
 /// Waits for the run's turn at its tables, which lasts to the end of the transaction.
 pub async fn take_turn(session: &PostgresSession, run: &Run) -> Result<()> {
-    let tables = Vec::from_iter(run.keyed_sinks().map(|sink| format!("to_regclass('{}')::oid", table_name(sink))));
-    if tables.is_empty() {
-        return Ok(());
-    }
-    let (Run { uid, connection, submitted_at_ms, .. }, tables) = (run, tables.join(", "));
+    let Some(Delivery { rank, .. }) = run.keyed_sinks().next() else { return Ok(()) };
+    let (Run { uid, connection, .. }, tables) = (run, keyed_tables(run));
     let script = format!(
         "SELECT pg_advisory_xact_lock(hashtext('baton'), it::int) FROM (SELECT unnest(ARRAY[{tables}]) AS it ORDER BY 1) sorted; \
          INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
-         VALUES ('{SUBMITTED}{uid}', '{connection}', '', -{submitted_at_ms}) ON CONFLICT (uid, connection) DO NOTHING; \
+         VALUES ('{SUBMITTED}{uid}', '{connection}', '', -{rank}) ON CONFLICT (uid, connection) DO NOTHING; \
          SET LOCAL {OUTDATED} = 0; SET LOCAL {ALIKE} = 0"
     );
     promptly(session.client.batch_execute(&script)).await
 }
 
+/// Ends the sessions that have a turn at the run's tables, and have long sent nothing. If their own run is deleted, nobody else would.
+pub async fn end_idle_turns(session: &PostgresSession, run: &Run) -> Result<()> {
+    if run.keyed_sinks().next().is_none() {
+        return Ok(());
+    }
+    let abort = format!(
+        "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) \
+         WHERE locktype = 'advisory' AND granted AND objsubid = 2 AND classid = hashtext('baton')::oid AND objid IN ({}) \
+         AND datname = current_database() AND usename = session_user AND wait_event_type = 'Client' \
+         AND state_change < clock_timestamp() - interval '{IDLE_TURN}'",
+        keyed_tables(run)
+    );
+    promptly(session.client.batch_execute(&abort)).await
+}
+
+pub async fn highest_rank(session: &PostgresSession) -> Result<u64> {
+    let lowest = format!("SELECT coalesce(min(version), 0) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%'");
+    Ok(promptly(session.client.query_typed_one(&lowest, &[])).await?.try_get::<_, i64>(0)?.unsigned_abs())
+}
+
+fn keyed_tables(run: &Run) -> String {
+    Vec::from_iter(run.keyed_sinks().map(|sink| format!("to_regclass('{}')::oid", table_name(sink)))).join(", ")
+}
+
 /// What follows an `INSERT` into the sink's table, which is called `present` there. It is for a run that has its turn.
 pub async fn on_conflict(session: &PostgresSession, run: &Run, sink: &Delivery, schema: &Schema) -> Result<String> {
-    let Run { uid, submitted_at_ms, .. } = run;
+    let (uid, rank) = (&run.uid, sink.rank);
     let later = format!(
         "SELECT quote_literal(substr(uid, length('{SUBMITTED}') + 1)) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%' \
-         AND (version, uid::text COLLATE \"C\") < (-{submitted_at_ms}, '{SUBMITTED}{uid}')"
+         AND (version, uid::text COLLATE \"C\") < (-{rank}, '{SUBMITTED}{uid}')"
     );
     let later = promptly(session.client.query_typed(&later, &[])).await?;
     let later =

@@ -34,15 +34,39 @@ use self::{
     session::PostgresSession,
     tls::Tls,
 };
-use crate::sink::{Kind, Result, RetryableFailure, Session, Sink};
+use crate::sink::{Doubt, Kind, Result, RetryableFailure, Run, Session, Sink};
 
-pub const KIND: Kind = Kind {
-    schemes: &["postgres://", "postgresql://"],
-    usage: "postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX",
-    parse: |url, is_secured| Ok(Box::new(url::parse(url, is_secured)?)),
-    digest: receipts::digest,
-    encode: rows::encode,
-};
+const USAGE: &str = "postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX";
+
+pub const KIND: Kind = Kind { digest: receipts::digest, encode: rows::encode, commit_interval: None, advice };
+
+/// Reads a URL, and connects to nothing. An error does not quote the URL, which may hold a password.
+/// For a cluster that `is_secured`, the server must prove who it is, unless the URL says otherwise.
+pub fn parse(url: &str, is_secured: bool) -> Result<impl Sink + baton_frontend::Readable + use<>, String> {
+    if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
+        return Err(format!("write {USAGE}"));
+    }
+    url::parse(url, is_secured)
+}
+
+fn advice(Run { id, uid, connection, .. }: &Run, doubt: Doubt) -> String {
+    let row = format!("'{uid}', '{connection}', '{id}'");
+    match doubt {
+        Doubt::Lost => format!(
+            "baton_progress has lost this run's row, or the run was restored without one. If the tables should get all its rows, run \
+             `baton redeliver RUN`. Otherwise put the row back, with the last version N that must not come again: ({row}, N)"
+        ),
+        Doubt::LostAfter(version) => format!(
+            "baton_progress lacks this run's row, though at least {version} versions were delivered. Put it back, with \
+             the last version that must not come again: ({row}, {version})"
+        ),
+        Doubt::DiffersAfter(kept) => format!(
+            "To have its own rows instead, remove those with the _uid {uid} and a _version above {kept} from its tables, and then set \
+             that uid's version in baton_progress to {kept}"
+        ),
+        Doubt::Incomparable => format!("remove only the row 'receipt {uid}' from baton_progress"),
+    }
+}
 
 /// It has no `Debug`, as it holds a password.
 #[derive(Clone)]

@@ -30,7 +30,8 @@ use super::{
 };
 use crate::{
     sandboxed::Encoded,
-    sink::{Committed, Receipt, Result, RetryableFailure, Run, Session, Traces},
+    sink::{Change, Committed, Receipt, Result, RetryableFailure, Rows, Run, Session, Traces},
+    transaction::PageRows,
 };
 
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
@@ -109,78 +110,8 @@ impl PostgresSession {
         );
         promptly(self.client.batch_execute(&count)).await
     }
-}
 
-#[async_trait]
-impl Session for PostgresSession {
-    fn is_closed(&self) -> bool {
-        self.client.is_closed()
-    }
-
-    async fn echo(&self) -> Result<()> {
-        promptly(self.client.simple_query(&format!("SELECT '{}'", ".".repeat(ECHO_BYTES)))).await.map(drop)
-    }
-
-    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>> {
-        let uids = Vec::from_iter(uids.iter().flat_map(|uid| [uid.to_string(), format!("{RECEIPT}{uid}")]));
-        // Neither can hold a quote.
-        let mine = format!("split_part(connection, '/', 1) = '{connection}' AND uid IN ('{}')", uids.join("', '"));
-        let script = format!(
-            "{LOCK_TIMEOUT}; SELECT uid, split_part(connection, '/', 2), version, run FROM {PROGRESS_TABLE} WHERE {mine}"
-        );
-        let answers = promptly(async {
-            match self.client.simple_query(&script).await {
-                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(Vec::new()),
-                outcome => outcome,
-            }
-        });
-        let mut found = BTreeMap::<String, Committed>::new();
-        for row in rows_of(answers.await?) {
-            let [Some(uid), Some(table), Some(version), Some(run)] = [0, 1, 2, 3].map(|at| row.get(at)) else {
-                continue;
-            };
-            let Ok(number) = version.parse::<i64>() else { continue };
-            let Committed { id, progress, receipt } = found.entry(uid.trim_start_matches(RECEIPT).into()).or_default();
-            match table {
-                _ if uid.starts_with(RECEIPT) => *receipt = receipts::parse(run, version),
-                "" => (*id, progress.version) = (Some(run.into()), number.try_into().unwrap_or(0)),
-                name => _ = progress.counts.insert(name.into(), number.unsigned_abs()),
-            }
-        }
-        Ok(found)
-    }
-
-    async fn traces(&self, run: &Run) -> Result<Traces> {
-        let (name, uid, mut traces) = (session_name(run), &run.uid, Traces::None);
-        self.name.lock().clone_from(&name);
-        for table in run.sinks.iter().map(table_name) {
-            let script = format!(
-                "{LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'; \
-                 SELECT max(_version::bigint) FROM {table} WHERE _uid = '{uid}'"
-            );
-            let look = self.patiently(async {
-                match self.client.simple_query(&script).await {
-                    Ok(answers) => {
-                        Ok(rows_of(answers).find_map(|row| row.get(0)?.parse().ok()).map_or(Traces::None, Traces::Rows))
-                    }
-                    Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Traces::Hidden),
-                    // Class 42 says that there is no such table, or none that could have taken the rows.
-                    Err(error) if error.code().is_some_and(|code| code.code().starts_with("42")) => Ok(Traces::None),
-                    Err(error) if error.code().is_none_or(is_passing) => Err(error),
-                    // A table need only take rows. A policy may raise, or a timeout end the scan, each time.
-                    Err(_) => Ok(Traces::Hidden),
-                }
-            });
-            traces = traces.max(look.await?);
-        }
-        Ok(traces)
-    }
-
-    async fn put_back_progress(&self, run: &Run, version: Version) -> Result<()> {
-        let script = format!("{LOCK_TIMEOUT}; {DURABLE}; {}", first_progress(run, version));
-        promptly(self.client.batch_execute(&script)).await
-    }
-
+    /// Makes these tables and the one for the progress, unless they are there.
     /// It is one message, so that a sink writer that freezes cannot be holding its locks.
     async fn prepare(&self, sinks: &[(&Delivery, SchemaRef)]) -> Result<()> {
         let progress = "uid text, connection text, run text NOT NULL, version bigint NOT NULL, ";
@@ -205,20 +136,8 @@ impl Session for PostgresSession {
         promptly(self.client.batch_execute(&script)).await
     }
 
-    /// Another session waits at the row's lock, and then finds that the version has moved.
-    async fn begin(&self, run: &Run, from: Version, to: Version) -> Result<bool> {
-        let name = session_name(run);
-        let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; {DURABLE}; SET LOCAL application_name = '{name}'");
-        *self.name.lock() = name;
-        promptly(self.client.batch_execute(&begin)).await?;
-        let mine = format!("uid = '{}' AND connection = '{}'", run.uid, run.connection);
-        let update = format!("UPDATE {PROGRESS_TABLE} SET version = {to} WHERE {mine} AND version = {from}");
-        if promptly(self.client.execute_typed(&update, &[])).await? != 1 {
-            return Ok(false);
-        }
-        keys::take_turn(self, run).await.map(|()| true)
-    }
-
+    /// Rows that the table silently does not take are counted in the run's progress. With a key, a row replaces the one that has
+    /// it, unless that is from a run that was submitted later.
     async fn append(&self, run: &Run, table: &Delivery, schema: &Schema, mut rows: Encoded) -> Result<u64> {
         let mut digest = 0;
         let (target, width, mut known_doubts) =
@@ -256,18 +175,118 @@ impl Session for PostgresSession {
         }
         Ok(digest)
     }
+}
 
-    async fn keep_receipt(&self, run: &Run) -> Result<()> {
-        promptly(self.client.batch_execute(&receipts::keep(run))).await
+#[async_trait]
+impl Session for PostgresSession {
+    fn is_closed(&self) -> bool {
+        self.client.is_closed()
     }
 
-    async fn kept_receipts(&self, run: &Run) -> Result<Vec<Receipt>> {
+    async fn echo(&self) -> Result<()> {
+        promptly(self.client.simple_query(&format!("SELECT '{}'", ".".repeat(ECHO_BYTES)))).await.map(drop)
+    }
+
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>> {
+        let uids = Vec::from_iter(uids.iter().flat_map(|uid| [uid.to_string(), format!("{RECEIPT}{uid}")]));
+        // Neither can hold a quote.
+        let mine = format!("split_part(connection, '/', 1) = '{connection}' AND uid IN ('{}')", uids.join("', '"));
+        let script = format!(
+            "{LOCK_TIMEOUT}; SELECT uid, split_part(connection, '/', 2), version, run FROM {PROGRESS_TABLE} WHERE {mine}"
+        );
+        let answers = promptly(async {
+            match self.client.simple_query(&script).await {
+                Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => Ok(Vec::new()),
+                outcome => outcome,
+            }
+        });
+        let mut found = BTreeMap::<String, Committed>::new();
+        for row in rows_of(answers.await?) {
+            let [Some(uid), Some(table), Some(version), Some(run)] = [0, 1, 2, 3].map(|at| row.get(at)) else {
+                continue;
+            };
+            let Ok(number) = version.parse::<i64>() else { continue };
+            let Committed { id, progress, receipt, .. } =
+                found.entry(uid.trim_start_matches(RECEIPT).into()).or_default();
+            match table {
+                _ if uid.starts_with(RECEIPT) => *receipt = receipts::parse(run, version),
+                "" => (*id, progress.version) = (Some(run.into()), number.try_into().unwrap_or(0)),
+                name => _ = progress.counts.insert(name.into(), number.unsigned_abs()),
+            }
+        }
+        Ok(found)
+    }
+
+    async fn traces(&self, run: &Run) -> Result<Traces> {
+        // Also for whoever is told to put the row back.
+        self.prepare(&[]).await?;
+        let (name, uid, mut traces) = (session_name(run), &run.uid, Traces::None);
+        self.name.lock().clone_from(&name);
+        for table in run.sinks.iter().map(table_name) {
+            let script = format!(
+                "{LOCK_TIMEOUT}; SET LOCAL application_name = '{name}'; \
+                 SELECT max(_version::bigint) FROM {table} WHERE _uid = '{uid}'"
+            );
+            let look = self.patiently(async {
+                match self.client.simple_query(&script).await {
+                    Ok(answers) => {
+                        Ok(rows_of(answers).find_map(|row| row.get(0)?.parse().ok()).map_or(Traces::None, Traces::Rows))
+                    }
+                    Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(Traces::Hidden),
+                    // Class 42 says that there is no such table, or none that could have taken the rows.
+                    Err(error) if error.code().is_some_and(|code| code.code().starts_with("42")) => Ok(Traces::None),
+                    Err(error) if error.code().is_none_or(is_passing) => Err(error),
+                    // A table need only take rows. A policy may raise, or a timeout end the scan, each time.
+                    Err(_) => Ok(Traces::Hidden),
+                }
+            });
+            traces = traces.max(look.await?);
+        }
+        Ok(traces)
+    }
+
+    async fn mark(&self, run: &Run, version: Version) -> Result<()> {
+        let script = format!("{LOCK_TIMEOUT}; {DURABLE}; {}", first_progress(run, version));
+        promptly(self.client.batch_execute(&script)).await
+    }
+
+    /// Another session waits at the row's lock, and then finds that the version has moved.
+    async fn begin(&self, &Change { run, from, to, .. }: &Change<'_>, tables: &[(&Delivery, SchemaRef)]) -> Result<()> {
+        if !tables.is_empty() {
+            self.prepare(tables).await?;
+        }
+        let name = session_name(run);
+        let begin = format!("BEGIN; {LOCK_TIMEOUT}; {TEXT_FORMS}; {DURABLE}; SET LOCAL application_name = '{name}'");
+        *self.name.lock() = name;
+        promptly(self.client.batch_execute(&begin)).await?;
+        let mine = format!("uid = '{}' AND connection = '{}'", run.uid, run.connection);
+        let update = format!("UPDATE {PROGRESS_TABLE} SET version = {to} WHERE {mine} AND version = {from}");
+        if promptly(self.client.execute_typed(&update, &[])).await? != 1 {
+            return Err(RetryableFailure::Fenced);
+        }
+        keys::take_turn(self, run).await
+    }
+
+    async fn stage(&self, source: &PageRows<'_>, batches: &[Rows<'_>]) -> Result<Vec<u64>> {
+        let (run, mut digests) = (source.run, Vec::new());
+        for &rows in batches {
+            let (schema, encoded) = (source.schema(rows.sink)?, source.encode(rows).await?);
+            let appending = self.append(run, &run.sinks[rows.sink], &schema, encoded);
+            digests.push(source.writer.write(run, rows.version, appending).await?);
+        }
+        Ok(digests)
+    }
+
+    async fn kept_receipts(&self, run: &Run, _: Version) -> Result<Vec<Receipt>> {
         let answers =
             promptly(self.client.simple_query(&format!("{LOCK_TIMEOUT}; {}", receipts::select_kept(run)))).await?;
         Ok(rows_of(answers).filter_map(|row| receipts::parse(row.get(0)?, row.get(1)?)).collect())
     }
 
-    async fn commit(&self, run: &Run, receipt: &Receipt) -> Result<()> {
+    async fn commit(&self, &Change { run, keeps_receipt, .. }: &Change<'_>, receipt: &Receipt) -> Result<()> {
+        if keeps_receipt {
+            promptly(self.client.batch_execute(&receipts::keep(run))).await?;
+        }
         promptly(self.client.batch_execute(&receipts::add(run, receipt))).await?;
         self.patiently(self.client.batch_execute("COMMIT")).await
     }
@@ -277,7 +296,12 @@ impl Session for PostgresSession {
     async fn abort_others(&self, run: &Run) -> Result<()> {
         let abort = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity \
                      WHERE application_name = $1 AND wait_event_type = 'Client'";
-        promptly(self.client.execute_typed(abort, &[(&session_name(run), Type::TEXT)])).await.map(drop)
+        promptly(self.client.execute_typed(abort, &[(&session_name(run), Type::TEXT)])).await?;
+        keys::end_idle_turns(self, run).await
+    }
+
+    async fn highest_rank(&self) -> Result<u64> {
+        keys::highest_rank(self).await
     }
 }
 

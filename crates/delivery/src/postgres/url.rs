@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use tokio_postgres::{Config, config::TargetSessionAttrs};
 
-use super::{KIND, Postgres, errors::TIMEOUT, hosts::one_by_one, servers, tls::Tls};
+use super::{Postgres, USAGE, errors::TIMEOUT, hosts::one_by_one, servers, tls::Tls};
 
 /// They make no difference to a client that speaks UTF-8 and has no GSSAPI.
 const WITHOUT_EFFECT: [&str; 6] =
@@ -44,7 +44,7 @@ pub(super) fn parse(url: &str, is_secured: bool) -> Result<Postgres, String> {
 }
 
 fn malformed() -> String {
-    format!("write {}", KIND.usage)
+    format!("write {}", USAGE)
 }
 
 /// The last value of a name counts, and an empty one is none.

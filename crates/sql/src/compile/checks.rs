@@ -1,5 +1,6 @@
-//! The tables that must stay empty: a workflow's `checks`, and for each sink with a `key`, the keys that are NULL or repeated.
+//! The tables that must stay empty: a workflow's `checks`, and for each sink the rows that its destination could not take.
 
+use arrow::datatypes::{DataType, Schema};
 use baton_plan::{Check, NodeId, Sink};
 
 use super::{Compiler, Lowered, Role, tables};
@@ -16,6 +17,17 @@ impl Compiler<'_> {
         for (section, sink) in sections.sinks.iter().zip(sinks) {
             if let (Some(to), Some(sink)) = (section.destination.as_ref().filter(|to| !to.key.is_empty()), sink) {
                 checks.push(self.key_check(section, sink, &to.key));
+            }
+            if let (Some(to), Some(sink)) = (&section.delta, sink) {
+                let mut columns =
+                    tables::positions(&to.partition_by, &section.from.value, &sink.schema, &mut self.diagnostics);
+                columns.retain(|&column| *sink.schema.field(column).data_type() == DataType::Utf8);
+                if let Some(texts) = sink.schema.project(&columns).ok().filter(|_| !columns.is_empty()) {
+                    let names = Vec::from_iter(texts.fields().iter().map(|field| quote(field.name())));
+                    let (list, from, empty) = (names.join(", "), quote(&section.from.value), names.join(" = '' OR "));
+                    let sql = to.partition_by[0].replaced_by(&format!("SELECT {list} FROM {from} WHERE {empty} = ''"));
+                    checks.push(self.generated_check(section, &sql, texts, Check::Partition));
+                }
             }
         }
         checks
@@ -36,20 +48,26 @@ impl Compiler<'_> {
             self.diagnostics.push(column.diagnostic(cause, "select its parts as columns, and name those"));
             return None;
         }
-        let quote = |name: &Text| format!("\"{}\"", name.value.replace('"', "\"\""));
-        let (names, from) = (Vec::from_iter(key.iter().map(quote)), quote(&section.from));
+        let (names, from) = (Vec::from_iter(key.iter().map(|column| quote(&column.value))), quote(&section.from.value));
         let (list, nulls) = (names.join(", "), names.join(" IS NULL OR "));
         let sql = format!("SELECT {list} FROM {from} GROUP BY {list} HAVING count(*) > 1 OR {nulls} IS NULL");
-        let sql = key[0].replaced_by(&sql);
-        let origin = format!("sink `{}`", sink.name);
-        let query = self.parse(&sql, &origin)?;
-        let Lowered { rel, values, .. } = self.lower(query, Role::Step, &sql, &origin)?;
+        self.generated_check(section, &key[0].replaced_by(&sql), schema, Check::Key)
+    }
+
+    fn generated_check(&mut self, section: &SinkSection, sql: &Text, schema: Schema, check: Check) -> Option<Sink> {
+        let origin = format!("sink `{}`", section.name.value);
+        let query = self.parse(sql, &origin)?;
+        let Lowered { rel, values, .. } = self.lower(query, Role::Step, sql, &origin)?;
         let node = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.into());
-        Some(self.as_check(&section.name, node, Check::Key))
+        Some(self.as_check(&section.name, node, check))
     }
 
     fn as_check(&self, name: &Text, from: NodeId, check: Check) -> Sink {
         let (name, schema) = (name.value.to_string(), self.nodes[from].schema.clone());
         Sink { name, schema, from, order_by: Vec::new(), refuses_nul: false, answer: None, check: Some(check) }
     }
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -7,7 +7,7 @@ use baton_protocol::{
     view::Diagnostic,
 };
 
-use super::Text;
+use super::{SinkSection, Text};
 
 /// PostgreSQL cuts a longer name short without an error.
 const MAX_NAME_BYTES: usize = 63;
@@ -26,8 +26,8 @@ pub struct DestinationSection {
 }
 
 impl DestinationSection {
-    /// What is wrong with the names, given the destinations of the sinks before.
-    pub fn diagnostics<'a>(&self, mut earlier: impl Iterator<Item = &'a Self> + Clone) -> Vec<Diagnostic> {
+    /// What is wrong with the names, given the sinks before.
+    pub fn diagnostics(&self, earlier: &[SinkSection]) -> Vec<Diagnostic> {
         let Self { connection, table, key } = self;
         let mut diagnostics = vec![];
         // The value is not repeated: it may be a URL with a password.
@@ -55,12 +55,12 @@ impl DestinationSection {
                 format!("name at most {MAX_KEY_COLUMNS} columns, whose list takes {MAX_KEY_BYTES} bytes in JSON");
             diagnostics.push(key[0].diagnostic("this `key` is too long", hint));
         }
-        if earlier.clone().count() >= MAX_DESTINATIONS {
+        if earlier.iter().filter(|sink| sink.is_delivered()).count() >= MAX_DESTINATIONS {
             let cause = format!("more than {MAX_DESTINATIONS} sinks go to a database");
             diagnostics.push(connection.diagnostic(cause, "join sinks with UNION ALL, or split the workflow"));
         }
         let is_same = |other: &&Self| other.connection.value == connection.value && other.may_mean(&table.value);
-        if let Some(other) = earlier.find(is_same) {
+        if let Some(other) = earlier.iter().filter_map(|sink| sink.destination.as_ref()).find(is_same) {
             let cause = format!("the sink on line {} goes to `{}` already", other.table.line, other.table.value);
             let hint =
                 "give each sink a table of its own, with its schema if they have one name, or join them with UNION ALL";

@@ -12,6 +12,7 @@ use baton_protocol::{ENDLESS, params::Params, text::Name, view::Diagnostic};
 use super::{
     Text,
     assembled::Inclusion,
+    delta::DeltaSection,
     destination::DestinationSection,
     yaml::{self, Shape, Yaml},
 };
@@ -114,6 +115,13 @@ pub struct SinkSection {
     pub from: Text,
     pub order_by: Vec<Text>,
     pub destination: Option<DestinationSection>,
+    pub delta: Option<DeltaSection>,
+}
+
+impl SinkSection {
+    pub fn is_delivered(&self) -> bool {
+        self.destination.is_some() || self.delta.is_some()
+    }
 }
 
 impl Sections {
@@ -221,12 +229,26 @@ impl Sections {
     }
 
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {
-        let [from, order_by, postgres] = self.fields(Some(sink), "a sink", ["from", "order_by", "postgres"]);
+        let [from, order_by, postgres, delta] =
+            self.fields(Some(sink), "a sink", ["from", "order_by", "postgres", "delta"]);
+        if let Some(delta) = delta.filter(|_| postgres.is_some()) {
+            self.diagnostics
+                .push(delta.text.diagnostic("a sink has one destination", "add a sink with the same `from`"));
+        }
+        let delta = delta.and_then(|delta| self.read_delta(delta));
         let destination = postgres.and_then(|postgres| self.read_destination(name, postgres));
         let order_by = order_by.map(|columns| self.column_names(columns)).unwrap_or_default();
         if let Some(from) = self.required(name, "from", from).and_then(|from| self.scalar(from, "a table's name")) {
-            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination });
+            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination, delta });
         }
+    }
+
+    fn read_delta(&mut self, delta: &Yaml) -> Option<DeltaSection> {
+        let [path, partition_by] = self.fields(Some(delta), "`delta`", ["path", "partition_by"]);
+        let owner = Text { value: "delta".into(), ..delta.text.clone() };
+        let path = self.required(&owner, "path", path).and_then(|it| self.scalar(it, "a path"))?;
+        self.read_params_in(&path);
+        Some(DeltaSection { path, partition_by: partition_by.map(|it| self.column_names(it)).unwrap_or_default() })
     }
 
     fn read_destination(&mut self, sink: &Text, postgres: &Yaml) -> Option<DestinationSection> {
@@ -239,7 +261,7 @@ impl Sections {
         }
         let key = key.map(|key| self.column_names(key)).unwrap_or_default();
         let destination = DestinationSection { connection, table, key };
-        let diagnostics = destination.diagnostics(self.sinks.iter().filter_map(|sink| sink.destination.as_ref()));
+        let diagnostics = destination.diagnostics(&self.sinks);
         let is_sound = diagnostics.is_empty();
         self.diagnostics.extend(diagnostics);
         is_sound.then_some(destination)

@@ -1,4 +1,4 @@
-//! What `delta_kernel` needs of its host: the files of one table, and decoders for those of the log. It never writes.
+//! What `delta_kernel` needs of its host: the files of one table, and decoders for those of the log. What it writes stays in memory.
 
 use std::{collections::HashMap, io::Cursor, sync::Arc};
 
@@ -8,14 +8,21 @@ use delta_kernel::{
     Engine, EngineData, EvaluationHandler, FileDataReadResultIterator, FileMeta, FileSize, FileSlice,
     FilteredEngineData, JsonHandler, KernelError, KernelResult, KernelResultIterator, ParquetFooter, ParquetHandler,
     PredicateRef, StorageHandler,
-    engine::{arrow_conversion::TryFromArrow, arrow_expression::ArrowEvaluationHandler, arrow_utils, reader_options},
+    engine::{
+        arrow_conversion::TryFromArrow, arrow_data::ArrowEngineData, arrow_expression::ArrowEvaluationHandler,
+        arrow_utils, reader_options,
+    },
     keep_listing,
     schema::{SchemaRef, StructType},
 };
 use parking_lot::Mutex;
-use parquet::arrow::{
-    ProjectionMask,
-    arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder},
+use parquet::{
+    arrow::{
+        ArrowWriter, ProjectionMask,
+        arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder},
+    },
+    basic::Compression,
+    file::properties::WriterProperties,
 };
 use percent_encoding::percent_decode_str;
 use url::Url;
@@ -50,6 +57,7 @@ struct Shared {
     path: String,
     ask: Ask,
     kept: Mutex<HashMap<Url, Bytes>>,
+    written: Mutex<Vec<(Url, Bytes)>>,
 }
 
 /// The path in the table's folder that a log means by `uri`. Who may read a table is judged by that folder alone, so
@@ -73,7 +81,13 @@ impl TableFiles {
         };
         let mut log = Vec::from_iter(log.into_iter().map(file));
         log.sort_unstable();
-        Ok(Self(Arc::new(Shared { log, path: path.into(), ask, kept: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { log, path: path.into(), ask, kept: Mutex::default(), written: Mutex::default() })))
+    }
+
+    /// The names and contents of the files that the kernel wants in the log, in order.
+    pub fn written(&self) -> Vec<(String, Bytes)> {
+        let name = |url: &Url| url.path().rsplit('/').next().unwrap_or_default().into();
+        self.0.written.lock().iter().map(|(url, contents)| (name(url), contents.clone())).collect()
     }
 
     /// The contents of the files, whose sizes may be known. They are kept at least until the next call.
@@ -169,6 +183,9 @@ impl StorageHandler for TableFiles {
     }
 
     fn head(&self, url: &Url) -> KernelResult<FileMeta> {
+        if let Some((_, contents)) = self.0.written.lock().iter().find(|(written, _)| written == url) {
+            return Ok(FileMeta::new(url.clone(), 0, contents.len() as u64));
+        }
         let position = self.0.log.binary_search_by_key(&url, |file| &file.location);
         position.map(|position| self.0.log[position].clone()).map_err(|_| KernelError::file_not_found(url))
     }
@@ -177,8 +194,9 @@ impl StorageHandler for TableFiles {
         read_only()
     }
 
-    fn put(&self, _: &Url, _: Bytes, _: bool) -> KernelResult<()> {
-        read_only()
+    fn put(&self, url: &Url, contents: Bytes, _: bool) -> KernelResult<()> {
+        self.0.written.lock().push((url.clone(), contents));
+        Ok(())
     }
 
     fn delete(&self, _: &Url) -> KernelResult<()> {
@@ -217,11 +235,12 @@ impl JsonHandler for TableFiles {
 
     fn write_json_file(
         &self,
-        _: &Url,
-        _: Box<dyn KernelResultIterator<FilteredEngineData> + '_>,
+        url: &Url,
+        rows: Box<dyn KernelResultIterator<FilteredEngineData> + '_>,
         _: bool,
     ) -> KernelResult<FileSize> {
-        read_only()
+        let contents = Bytes::from(arrow_utils::to_json_bytes(rows)?);
+        self.put(url, contents.clone(), true).map(|()| contents.len() as FileSize)
     }
 }
 
@@ -249,8 +268,20 @@ impl ParquetHandler for TableFiles {
         Ok(ParquetFooter { schema: StructType::try_from_arrow(footer.schema().as_ref())?.into() })
     }
 
-    fn write_parquet_file(&self, _: Url, _: FileDataReadResultIterator) -> KernelResult<FileSize> {
-        read_only()
+    fn write_parquet_file(&self, url: Url, batches: FileDataReadResultIterator) -> KernelResult<FileSize> {
+        let mut writer = None;
+        for batch in batches {
+            let batch = ArrowEngineData::try_from_engine_data(batch?)?;
+            let (batch, properties) =
+                (batch.record_batch(), WriterProperties::builder().set_compression(Compression::SNAPPY));
+            match &mut writer {
+                Some(writer) => writer,
+                None => writer.insert(ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?),
+            }
+            .write(batch)?;
+        }
+        let contents = Bytes::from(writer.ok_or_else(|| KernelError::generic("it has no actions"))?.into_inner()?);
+        self.put(&url, contents.clone(), true).map(|()| contents.len() as FileSize)
     }
 }
 
@@ -271,5 +302,5 @@ fn may_have_any<'a>(commit: &[u8], mut actions: impl Iterator<Item = &'a str>) -
 }
 
 fn read_only<T>() -> KernelResult<T> {
-    Err(KernelError::unsupported("Baton does not write to a table"))
+    Err(KernelError::unsupported("Baton does not change a table's files"))
 }

@@ -1,11 +1,13 @@
 //! Delta tables. `delta_kernel` replays the log, and that gives a manifest. The data files are read like any others.
 
 mod engine;
+mod head;
 mod replay;
 mod statistics;
 
 use baton_sandbox::Task;
 
+pub use self::head::{DELTA_HEAD_TASK, DeltaHead, delta_head};
 use self::replay::Request;
 use super::{Survey, join, table};
 use crate::{

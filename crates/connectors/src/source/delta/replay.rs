@@ -72,7 +72,7 @@ pub(super) fn replay(mut request: Request, ask: Ask) -> Result<Replayed> {
     Err(InputError::unsupported(&request.path, format!("is a Delta table that {problem}")))
 }
 
-fn without_preamble(error: KernelError) -> String {
+pub(super) fn without_preamble(error: KernelError) -> String {
     match error {
         KernelError::Backtraced { source, .. } => without_preamble(*source),
         KernelError::Generic(cause) | KernelError::Unsupported(cause) => cause,

@@ -10,7 +10,7 @@ use baton_sandbox::Task;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub(super) use self::sandboxed::serve;
+pub(super) use self::sandboxed::{run, serve};
 use super::{Survey, delta, iceberg};
 use crate::{
     ColumnMapping, File, InputError, ListedBytes, TableVersion,

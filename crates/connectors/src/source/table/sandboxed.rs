@@ -21,7 +21,7 @@ const PROCESSOR_TIME: Duration = Duration::from_secs(30);
 type Read<'a> = &'a dyn Fn(&[Needed]) -> Result<Vec<Bytes>>;
 
 /// The first error of `read` ends the replay. A library would go on without some files, and tell of others in its own words.
-pub(super) fn run<Request: Serialize + Send, Outcome: DeserializeOwned + Send>(
+pub(in crate::source) fn run<Request: Serialize + Send, Outcome: DeserializeOwned + Send>(
     path: &str,
     task: Task,
     replay: Replay<Request, Outcome>,

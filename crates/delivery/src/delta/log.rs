@@ -1,0 +1,217 @@
+//! Follows a table's log. `delta_kernel` replays it, and after that one listing shows whether only plain commits have been added.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_connectors::{DeltaHead, delta_head};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
+use serde::{Deserialize, de::IgnoredAny};
+use tokio::{
+    sync::{Mutex, OnceCell},
+    time::{Instant, timeout},
+};
+
+use super::{Lake, place::Place};
+use crate::sink::{Result, RetryableFailure};
+
+/// A caller waits no longer for a log. The reading goes on, for the next.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The same after a failure, so that one table does not slow down the others' progress.
+const SHORT_PATIENCE: Duration = Duration::from_millis(200);
+const REQUEST_TIME: Duration = Duration::from_secs(60);
+const READS_AT_ONCE: usize = 32;
+/// New commits that take more are left to the sandbox.
+const MOST_FOLLOWED_BYTES: u64 = 1 << 20;
+const MOST_FILE_BYTES: u64 = 256 << 20;
+/// Unless the table has its own. A stream commits each second, and a checkpoint lists all the files.
+const CHECKPOINT_INTERVAL: u64 = 100;
+
+type Outcome = Result<Arc<State>, String>;
+
+/// What one worker knows of one table.
+pub struct Log {
+    path: String,
+    /// With when its reading began.
+    known: Mutex<Option<(Instant, Outcome)>>,
+    is_failing: AtomicBool,
+    /// The last version that is known to have a checkpoint, or for which one was tried.
+    checkpointed: AtomicU64,
+    /// This worker's commits take turns, or they would only make each other begin again.
+    pub turn: Mutex<()>,
+    /// Set once the store has been seen to keep a file that exists.
+    pub probed: OnceCell<()>,
+}
+
+/// A table, as it has been read.
+pub struct State {
+    pub place: Place,
+    /// None if there is no table.
+    pub head: Option<DeltaHead>,
+    /// The file of the newest commit, which tells the table from one that is made anew.
+    newest: Option<ObjectMeta>,
+}
+
+/// What matters here of a line of a commit.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Action {
+    txn: Option<Transaction>,
+    meta_data: Option<IgnoredAny>,
+    protocol: Option<IgnoredAny>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Transaction {
+    app_id: String,
+    version: i64,
+}
+
+impl Log {
+    pub fn new(path: &str) -> Self {
+        let (known, is_failing, checkpointed, turn, probed) = Default::default();
+        Self { path: path.into(), known, is_failing, checkpointed, turn, probed }
+    }
+
+    /// The table as of a moment `after` this one.
+    pub async fn read(self: &Arc<Self>, lake: &Arc<Lake>, after: Instant) -> Result<Arc<State>> {
+        let patience = if self.is_failing.load(Relaxed) { SHORT_PATIENCE } else { PATIENCE };
+        let reading = tokio::spawn(self.clone().read_patiently(lake.clone(), after));
+        let Ok(outcome) = timeout(patience, reading).await else {
+            self.is_failing.store(true, Relaxed);
+            return Err(RetryableFailure::Other("the table is slow to answer".into()));
+        };
+        outcome.expect("a sandbox catches the panics of a replay").map_err(RetryableFailure::Other)
+    }
+
+    pub async fn read_patiently(self: Arc<Self>, lake: Arc<Lake>, after: Instant) -> Outcome {
+        let mut known = self.known.lock().await;
+        if let Some((_, outcome)) = known.as_ref().filter(|(began_at, _)| *began_at > after) {
+            return outcome.clone();
+        }
+        let (began_at, before) = (Instant::now(), known.as_ref().and_then(|(_, outcome)| outcome.as_deref().ok()));
+        let outcome = async { State::read(lake.place(&self.path).await?, before).await }.await;
+        self.is_failing.store(outcome.is_err(), Relaxed);
+        known.insert((began_at, outcome.map(Arc::new).map_err(|failure| failure.to_string()))).1.clone()
+    }
+
+    /// Writes a checkpoint of the table, if so many commits have come since the last.
+    pub async fn add_checkpoint(&self, State { place, head, .. }: &State) -> Result<()> {
+        let Some(DeltaHead { version, properties, .. }) = head else { return Ok(()) };
+        let interval = properties.get("delta.checkpointInterval").and_then(|it| it.parse().ok());
+        let is_due = |last: u64| version.abs_diff(last) >= interval.unwrap_or(CHECKPOINT_INTERVAL);
+        if !is_due(self.checkpointed.load(Relaxed)) {
+            return Ok(());
+        }
+        let files = list(place, "0").await?;
+        let checkpoints =
+            files.iter().filter(|file| file.location.filename().is_some_and(|it| it.contains(".checkpoint.")));
+        let last = checkpoints.filter_map(|file| version_of(&file.location)).max().unwrap_or(0);
+        self.checkpointed.store(if is_due(last) { *version } else { last }, Relaxed);
+        if !is_due(last) {
+            return Ok(());
+        }
+        for (name, contents) in replay(place, &files, true).await?.checkpoint {
+            if name == "_last_checkpoint" {
+                // In a folder, Hadoop keeps a checksum beside each file that it has written.
+                _ = place.store.delete(&place.in_log("._last_checkpoint.crc")).await;
+                place.store.put(&place.in_log(&name), contents.into()).await?;
+            } else if !place.put_new(&place.in_log(&name), contents).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    async fn read(place: Place, before: Option<&Self>) -> Result<Self> {
+        if let Some(Self { head: Some(head), newest: Some(newest), .. }) = before
+            && let Some((head, newest)) = follow(&place, head, newest).await?
+        {
+            return Ok(Self { place, head: Some(head), newest: Some(newest) });
+        }
+        let files = list(&place, "0").await?;
+        if files.iter().all(|file| version_of(&file.location).is_none()) {
+            return Ok(Self { place, head: None, newest: None });
+        }
+        let head = replay(&place, &files, false).await?;
+        let newest = files.into_iter().find(|file| file.location == place.commit(head.version));
+        Ok(Self { place, head: Some(head), newest })
+    }
+}
+
+/// The `head` with the commits since, unless one of those changes more than files and transactions, or the log is not as it was.
+async fn follow(place: &Place, head: &DeltaHead, newest: &ObjectMeta) -> Result<Option<(DeltaHead, ObjectMeta)>> {
+    let mut files = list(place, &format!("{:020}", head.version)).await?;
+    // A gap is no end, as old commits are cleaned up.
+    let last = files.iter().filter_map(|file| version_of(&file.location)).max().unwrap_or(0);
+    files.retain(|file| version_of(&file.location).is_some_and(|version| file.location == place.commit(version)));
+    let Some((first, later)) = files.split_first() else { return Ok(None) };
+    let is_small = later.iter().map(|file| file.size).sum::<u64>() <= MOST_FOLLOWED_BYTES;
+    if first != newest || head.version + later.len() as u64 != last || !is_small {
+        return Ok(None);
+    }
+    let mut head = DeltaHead { version: last, ..head.clone() };
+    for commit in fetch(place, later.iter().map(|file| file.location.clone()).collect()).await? {
+        if commit.is_empty() {
+            return Ok(None);
+        }
+        for action in serde_json::Deserializer::from_slice(&commit).into_iter() {
+            let Ok(Action { txn, meta_data: None, protocol: None }) = action else { return Ok(None) };
+            head.transactions.extend(txn.map(|txn| (txn.app_id, txn.version)));
+        }
+    }
+    Ok(Some((head, later.last().unwrap_or(first).clone())))
+}
+
+async fn replay(place: &Place, files: &[ObjectMeta], with_checkpoint: bool) -> Result<DeltaHead> {
+    let log = files.iter().filter_map(|file| Some((file.location.filename()?.to_owned(), file.size))).collect();
+    let (place, runtime) = (place.clone(), tokio::runtime::Handle::current());
+    let read = move |paths: Vec<String>| {
+        runtime
+            .block_on(fetch(&place, paths.iter().map(|path| place.file(path)).collect()))
+            .map_err(|it| it.to_string())
+    };
+    let head = tokio::task::spawn_blocking(move || delta_head(log, with_checkpoint, &read)).await;
+    head.expect("a sandbox catches the panics of a replay").map_err(RetryableFailure::Other)
+}
+
+/// The files in the log whose names come after this one, in order.
+async fn list(place: &Place, after: &str) -> Result<Vec<ObjectMeta>> {
+    let log = place.log();
+    let mut files: Vec<_> =
+        in_time(place.store.list_with_offset(Some(&log), &place.in_log(after)).try_collect()).await?;
+    files.retain(|file| file.location.parts().count() == log.parts().count() + 1);
+    files.sort_by(|one, other| one.location.cmp(&other.location));
+    Ok(files)
+}
+
+/// All of each of some files of the log.
+pub async fn fetch(place: &Place, files: Vec<Path>) -> Result<Vec<Bytes>> {
+    let read = |file: Path| async move {
+        let found = in_time(place.store.get(&file)).await?;
+        if found.meta.size > MOST_FILE_BYTES {
+            return Err(RetryableFailure::Other(format!("a file of the log is over {} MiB", MOST_FILE_BYTES >> 20)));
+        }
+        in_time(found.bytes()).await
+    };
+    stream::iter(files).map(read).buffered(READS_AT_ONCE).try_collect().await
+}
+
+pub async fn in_time<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    Ok(timeout(REQUEST_TIME, request)
+        .await
+        .map_err(|_| RetryableFailure::Other("the table does not answer".into()))??)
+}
+
+fn version_of(file: &Path) -> Option<u64> {
+    file.filename()?.split_once('.').filter(|(digits, _)| digits.len() == 20)?.0.parse().ok()
+}

@@ -1,0 +1,99 @@
+//! Delta tables, in a folder or in S3.
+//!
+//! Rows go to Parquet `files` with new names, which the workers that hold them write side by side (`staging`). No reader sees those
+//! until a commit names them. That also has the run's progress (`marks`), and is made only if no other has come since the progress was
+//! read (`session`). So a deposed writer leaves at most some files for a vacuum.
+
+mod columns;
+mod constant;
+mod files;
+mod hashes;
+mod log;
+mod marks;
+mod place;
+mod session;
+mod staging;
+mod statistics;
+mod unnamed;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use arrow::datatypes::SchemaRef;
+use baton_frontend::{Worker, schema_of};
+use baton_protocol::delivery::Destination;
+use bytes::Bytes;
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+pub use self::{files::DELTA_FILES_TASK, place::Writable, session::Tables};
+use crate::sink::{Kind, Result, RetryableFailure};
+
+/// Its pieces serve only to compare rows, so each is just their digest.
+pub const KIND: Kind = Kind {
+    encode: |rows, origin, emit| {
+        emit(&hashes::digest(&columns::convert(rows)?.0, origin.offset).to_le_bytes());
+        Ok(())
+    },
+    digest: |piece| u64::from_le_bytes(piece.try_into().expect("a piece is a digest")),
+    commit_interval: Some(Duration::from_secs(1)),
+    advice: marks::advice,
+};
+
+/// One worker's way to all tables.
+pub struct Lake {
+    worker: Worker,
+    writable: Arc<Writable>,
+    /// By bucket.
+    clients: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>>,
+    /// By the table's path.
+    logs: Mutex<BTreeMap<String, Weak<log::Log>>>,
+    /// One for each job that writes files.
+    turns: Semaphore,
+}
+
+/// A run's sink that goes to a table.
+struct Target {
+    destination: Destination,
+    /// Among the run's sinks.
+    position: usize,
+    /// Its own columns, as an empty table.
+    columns: Bytes,
+    schema: SchemaRef,
+}
+
+impl Lake {
+    pub fn new(worker: Worker, writable: Writable) -> Arc<Self> {
+        let turns = Semaphore::new(staging::jobs_at_once(worker.member().threads, worker.member().table_bytes));
+        Arc::new(Self { worker, writable: writable.into(), clients: Mutex::default(), logs: Mutex::default(), turns })
+    }
+
+    async fn target(&self, id: &str, uid: &str, connection: &str) -> Result<Target> {
+        let (destination, position, columns) = self.worker.sink_of(id, uid, connection).await?;
+        Ok(Target { destination, position, schema: schema_of(&columns)?, columns })
+    }
+
+    fn log(&self, path: &str) -> Arc<log::Log> {
+        let mut logs = self.logs.lock();
+        logs.get(path).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let log = Arc::new(log::Log::new(path));
+            logs.retain(|_, log| log.strong_count() > 0);
+            logs.insert(path.into(), Arc::downgrade(&log));
+            log
+        })
+    }
+}
+
+impl From<object_store::Error> for RetryableFailure {
+    fn from(error: object_store::Error) -> Self {
+        Self::Other(format!("the table cannot be used: {}", place::cause_of(&error)))
+    }
+}
+
+fn now_ms() -> i64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as i64)
+}

@@ -1,0 +1,161 @@
+//! Where a table really is, and whether a worker may write there.
+
+use std::{fs, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
+
+use baton_connectors::AllowedRoots;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::{Error, ObjectStore, PutMode, local::LocalFileSystem, path::Path};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use super::Lake;
+use crate::sink::{Result, RetryableFailure};
+
+const LOG: &str = "_delta_log";
+/// Readers and vacuums pass over a name that begins like this.
+const PROBE: &str = "_baton_probe";
+const LOOKUP_TIME: Duration = Duration::from_secs(10);
+/// A workflow chooses the bucket, so the clients that are kept have a bound.
+const MAX_BUCKETS: usize = 64;
+
+/// Where runs may write tables.
+pub enum Writable {
+    /// Below the roots that the operator has named.
+    Below(AllowedRoots),
+    /// Anywhere, as long as all the workers are on one host.
+    OnOneHost,
+    /// Nowhere.
+    Nowhere,
+}
+
+/// A table's folder, which need not exist.
+#[derive(Clone)]
+pub struct Place {
+    /// Its path, without symbolic links.
+    pub name: String,
+    pub store: Arc<dyn ObjectStore>,
+    root: Path,
+}
+
+impl Lake {
+    /// [`Place::name`], unless the worker may not write there.
+    pub async fn locate(&self, path: &str) -> Result<String, String> {
+        let refusal = format!("{path} is not below a root at which runs may write");
+        let is_allowed = match &*self.writable {
+            Writable::Below(roots) => roots.has_root(path),
+            Writable::OnOneHost => self.worker.is_on_one_host(),
+            Writable::Nowhere => false,
+        };
+        if !is_allowed || path.starts_with("s3://") {
+            return if is_allowed { Ok(path.into()) } else { Err(refusal) };
+        }
+        let (writable, named) = (self.writable.clone(), PathBuf::from(path));
+        let look = move || {
+            let real =
+                |path| without_links(path).map_err(|error| format!("{} cannot be used: {error}", named.display()));
+            let (table, log) = (real(named.clone())?, real(named.join(LOG))?);
+            let is_inside =
+                log == table.join(LOG) && !matches!(&*writable, Writable::Below(roots) if !roots.holds(&table));
+            table.into_os_string().into_string().ok().filter(|_| is_inside).ok_or(refusal)
+        };
+        let found = timeout(LOOKUP_TIME, spawn_blocking(look)).await.map_err(|_| format!("{path} does not answer"))?;
+        found.expect("it does not panic")
+    }
+
+    pub(super) async fn place(&self, path: &str) -> Result<Place> {
+        let name = self.locate(path).await.map_err(RetryableFailure::Other)?;
+        let (store, key) = match name.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
+            Some((bucket, key)) => (self.client(bucket).await?, key),
+            None => (Arc::new(LocalFileSystem::new().with_fsync(true)) as _, &*name),
+        };
+        Ok(Place { root: Path::parse(key).map_err(Error::from)?, store, name })
+    }
+
+    async fn client(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+        if let Some(client) = self.clients.lock().get(bucket) {
+            return Ok(client.clone());
+        }
+        let name = bucket.to_owned();
+        let client = spawn_blocking(move || baton_connectors::s3_client(&name)).await.expect("it does not panic");
+        let client = Arc::new(client.map_err(|error| RetryableFailure::Other(error.to_string()))?);
+        let mut clients = self.clients.lock();
+        if clients.len() >= MAX_BUCKETS {
+            clients.pop_first();
+        }
+        Ok(clients.entry(bucket.into()).or_insert(client).clone())
+    }
+}
+
+impl Place {
+    /// By its path in the table.
+    pub fn file(&self, path: &str) -> Path {
+        self.root.parts().chain(path.split('/').map(Into::into)).collect()
+    }
+
+    pub fn log(&self) -> Path {
+        self.file(LOG)
+    }
+
+    pub fn in_log(&self, name: &str) -> Path {
+        self.file(&format!("{LOG}/{name}"))
+    }
+
+    pub fn commit(&self, version: u64) -> Path {
+        self.in_log(&format!("{version:020}.json"))
+    }
+
+    /// Writes a file whole and durably, and gives `false` instead if there is one.
+    pub async fn put_new(&self, file: &Path, contents: Bytes) -> Result<bool> {
+        match self.store.put_opts(file, contents.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            outcome => Ok(outcome.map(|_| true)?),
+        }
+    }
+
+    /// Some stores that speak S3's protocol ignore the condition, and would let one commit replace another.
+    pub async fn require_put_if_absent(&self) -> Result<()> {
+        let put = async || self.put_new(&self.file(PROBE), Bytes::new()).await;
+        if self.name.starts_with("s3://") && put().await? && put().await? {
+            return Err(RetryableFailure::Other(
+                "the store ignores If-None-Match, so commits could replace each other".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses to be a new table if a vacuum of that would remove others' files, or the other way round.
+    pub async fn require_free(&self) -> Result<()> {
+        let found = self.store.list_with_delimiter(Some(&self.root)).await?;
+        let mut names = found.objects.iter().map(|it| &it.location).chain(&found.common_prefixes);
+        if names.any(|it| *it != self.root && it.filename().is_some_and(|name| !name.starts_with(['_', '.']))) {
+            return Err(RetryableFailure::Other(
+                "the folder has other files, and no Delta log; no table is made there".into(),
+            ));
+        }
+        for depth in 0..self.root.parts().count() {
+            let log: Path = self.root.parts().take(depth).chain([LOG.into()]).collect();
+            // The credentials may be for the table alone.
+            if let Ok(Some(_)) = self.store.list(Some(&log)).take(1).boxed().try_next().await {
+                return Err(RetryableFailure::Other(
+                    "the folder is inside another Delta table; no table is made there".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The innermost, as the others only repeat the file's name and the request.
+pub fn cause_of(error: &(dyn std::error::Error + 'static)) -> String {
+    error.source().map_or_else(|| error.to_string(), cause_of)
+}
+
+/// The part of it that does not exist stays as it is.
+fn without_links(path: PathBuf) -> std::io::Result<PathBuf> {
+    match (fs::canonicalize(&path), path.parent().zip(path.file_name())) {
+        (Err(error), Some((parent, name))) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {
+            Ok(without_links(parent.into())?.join(name))
+        }
+        (outcome, _) => outcome,
+    }
+}

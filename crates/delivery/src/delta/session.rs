@@ -1,0 +1,307 @@
+//! A sink writer's transactions in tables.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use baton_connectors::DeltaHead;
+use baton_protocol::{Version, delivery::Delivery};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Lake, Target, columns,
+    log::{self, Log, State, in_time},
+    marks::Marks,
+    now_ms,
+    place::Place,
+    staging::Staged,
+    unnamed::Unnamed,
+};
+use crate::{
+    sink::{Change, Committed, Receipt, Result, RetryableFailure, Rows, Run, Session, Sink, Traces},
+    transaction::PageRows,
+};
+
+const REQUESTS_AT_ONCE: usize = 32;
+/// How often a commit may find that another writer's has come first. Then its files are written anew.
+const ATTEMPTS: u32 = 200;
+const MOST_BACKOFF: Duration = Duration::from_millis(100);
+/// Files that were seen so lately are not looked for again, or a commit of many would never be the first.
+const SEEN_LATELY: Duration = Duration::from_secs(1);
+/// For how long a vacuum spares the files that no commit names, unless the table says otherwise.
+const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Where it says next to nothing, no age is safe, and this one at least lets a commit through.
+const LEAST_RETENTION: Duration = Duration::from_secs(3600);
+
+/// The tables that runs have under one name of a connection.
+#[derive(Clone)]
+pub struct Tables {
+    lake: Arc<Lake>,
+    /// By the run's uid.
+    of_runs: Arc<Mutex<BTreeMap<String, OfRun>>>,
+}
+
+#[derive(Clone)]
+struct OfRun {
+    id: String,
+    path: String,
+    log: Arc<Log>,
+}
+
+struct TableSession {
+    tables: Tables,
+    /// What it says of a table is from after this moment: its opening, or its last commit.
+    fresh_from: Mutex<Instant>,
+    staged: Mutex<Option<(SystemTime, Vec<Staged>, Unnamed)>>,
+}
+
+/// A table that can take a run's rows.
+struct Checked {
+    state: Arc<State>,
+    /// Its columns that may not be NULL.
+    required: Vec<String>,
+}
+
+impl Tables {
+    pub fn new(lake: Arc<Lake>) -> Self {
+        Self { lake, of_runs: Arc::default() }
+    }
+
+    /// Those that are deleted are left out.
+    async fn find(&self, connection: &str, uids: &[&str]) -> Result<Vec<(String, OfRun)>> {
+        let pick = |all: &BTreeMap<String, OfRun>| {
+            Vec::from_iter(uids.iter().filter_map(|&uid| Some((uid.to_owned(), all.get(uid)?.clone()))))
+        };
+        let known = pick(&self.of_runs.lock());
+        if known.len() == uids.len() {
+            return Ok(known);
+        }
+        let all = BTreeMap::from_iter(self.lake.worker.runs_to_deliver().await?.into_iter().filter_map(|run| {
+            let path = run.deliveries.into_iter().find(|it| it.connection == connection)?.table;
+            Some((run.uid, OfRun { id: run.id, log: self.lake.log(&path), path }))
+        }));
+        let found = pick(&all);
+        *self.of_runs.lock() = all;
+        Ok(found)
+    }
+}
+
+#[async_trait]
+impl Sink for Tables {
+    async fn connect(&self) -> Result<Box<dyn Session>> {
+        Ok(Box::new(TableSession { tables: self.clone(), fresh_from: Instant::now().into(), staged: Mutex::default() }))
+    }
+}
+
+impl TableSession {
+    fn log(&self, run: &Run) -> Arc<Log> {
+        self.tables.lake.log(&run.sinks[0].table)
+    }
+
+    async fn state(&self, run: &Run) -> Result<Arc<State>> {
+        let after = *self.fresh_from.lock();
+        self.log(run).read_patiently(self.tables.lake.clone(), after).await.map_err(RetryableFailure::Other)
+    }
+
+    fn forget(&self) {
+        *self.fresh_from.lock() = Instant::now();
+    }
+
+    async fn target(&self, run: &Run) -> Result<Target> {
+        self.tables.lake.target(&run.id, &run.uid, &run.connection).await
+    }
+
+    /// Fails unless the run's progress is at `from`, and the table, if there is one, can take its rows.
+    async fn check(&self, run: &Run, target: &Target, from: Option<Version>) -> Result<Checked> {
+        let state = self.state(run).await?;
+        self.tables.lake.worker.may_write(&run.id, &run.uid, &state.place.name).await?;
+        if state.head.as_ref().and_then(|head| marks(run).version(head)) != from {
+            return Err(RetryableFailure::Fenced);
+        }
+        let required = state.head.as_ref().map(|head| columns::check(head, target)).transpose();
+        Ok(Checked { required: required.map_err(RetryableFailure::Other)?.unwrap_or_default(), state })
+    }
+
+    /// Moves the progress in the table's next commit, with the files that are staged and the `receipt` for those.
+    async fn append(&self, run: &Run, from: Option<Version>, to: Version, receipt: Option<&Receipt>) -> Result<()> {
+        let (target, log) = (self.target(run).await?, self.log(run));
+        let (began_at, staged, unnamed) = match self.staged.lock().take() {
+            Some((began_at, staged, unnamed)) => (began_at, staged, Some(unnamed)),
+            None => (SystemTime::now(), Vec::new(), None),
+        };
+        let (turn, mut seen_at) = (log.turn.lock().await, None::<Instant>);
+        for attempt in 0..ATTEMPTS {
+            self.forget();
+            let Checked { state, required } = self.check(run, &target, from).await?;
+            let (place, head) = (&state.place, state.head.as_ref());
+            let mut with_nulls = staged.iter().flat_map(|job| &job.written.files).flat_map(|file| &file.with_nulls);
+            if let Some(column) = with_nulls.find(|column| required.contains(column)) {
+                return Err(RetryableFailure::Other(format!("the table allows no NULL in the column `{column}`")));
+            } else if head.is_none() {
+                place.require_free().await?;
+            }
+            log.probed.get_or_try_init(|| place.require_put_if_absent()).await?;
+            if seen_at.is_none_or(|at| at.elapsed() > SEEN_LATELY) {
+                require_files(place, &staged).await?;
+                seen_at = Some(Instant::now());
+            }
+            let retention = head.and_then(|head| head.retention).unwrap_or(RETENTION).max(LEAST_RETENTION);
+            if began_at.elapsed().is_ok_and(|age| age > retention / 2) {
+                return Err(RetryableFailure::Other("the new files are so old that a vacuum may remove them".into()));
+            }
+            let version = head.map_or(0, |head| head.version + 1);
+            let lines =
+                actions(run, (&target, head), (to, receipt), &staged).into_iter().map(|action| format!("{action}\n"));
+            unnamed.iter().for_each(Unnamed::keep);
+            if place.put_new(&place.commit(version), String::from_iter(lines).into()).await? {
+                self.forget();
+                drop(turn);
+                // This reading also shows the commit to older sessions.
+                if let Err(failure) = async { log.add_checkpoint(&*self.state(run).await?).await }.await {
+                    tracing::warn!(run = run.id, version, %failure, "a table has got no checkpoint");
+                }
+                return Ok(());
+            }
+            sleep(MOST_BACKOFF.min(Duration::from_millis(5) * attempt).mul_f64(rand::random())).await;
+        }
+        Err(RetryableFailure::Other("other writers of the table keep coming first".into()))
+    }
+}
+
+#[async_trait]
+impl Session for TableSession {
+    async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>> {
+        let (runs, after) = (self.tables.find(connection, uids).await?, *self.fresh_from.lock());
+        let logs = BTreeMap::from_iter(runs.iter().map(|(_, run)| (&run.path, &run.log)));
+        let read = logs
+            .into_iter()
+            .map(|(path, log)| log.read(&self.tables.lake, after).map(move |state| (path, state)).boxed());
+        let states: BTreeMap<_, _> =
+            stream::iter(Vec::from_iter(read)).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        let committed = |(uid, run): &(String, OfRun)| {
+            let found = match &states[&run.path] {
+                Ok(state) => Marks::new(uid, connection).committed(state.head.as_ref()?, &run.id, &run.path),
+                Err(failure) => Committed { failure: Some(failure.to_string()), ..Committed::default() },
+            };
+            Some((uid.clone(), found))
+        };
+        Ok(runs.iter().filter_map(committed).collect())
+    }
+
+    async fn mark(&self, run: &Run, version: Version) -> Result<()> {
+        match self.append(run, None, version, None).await {
+            Err(RetryableFailure::Fenced) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn begin(&self, change: &Change<'_>, _: &[(&Delivery, SchemaRef)]) -> Result<()> {
+        self.check(change.run, &self.target(change.run).await?, Some(change.from)).await.map(drop)
+    }
+
+    async fn stage(&self, source: &PageRows<'_>, batches: &[Rows<'_>]) -> Result<Vec<u64>> {
+        let (began_at, target, state) =
+            (SystemTime::now(), self.target(source.run).await?, self.state(source.run).await?);
+        let head = state.head.as_ref().ok_or(RetryableFailure::Fenced)?;
+        let unnamed = Unnamed::new(&state.place);
+        let jobs = self.tables.lake.stage(source, batches, (&target, &state.place, head.version), &unnamed).await?;
+        let mut digests = vec![0; batches.len()];
+        for (positions, job) in &jobs {
+            positions.iter().zip(&job.written.digests).for_each(|(&at, &digest)| digests[at] = digest);
+        }
+        *self.staged.lock() = Some((began_at, jobs.into_iter().map(|(_, job)| job).collect(), unnamed));
+        Ok(digests)
+    }
+
+    async fn commit(&self, change: &Change<'_>, receipt: &Receipt) -> Result<()> {
+        self.append(change.run, Some(change.from), change.to, Some(receipt)).await
+    }
+
+    /// To search a table would mean to read all of it.
+    async fn traces(&self, run: &Run) -> Result<Traces> {
+        Ok(if self.state(run).await?.head.is_some() { Traces::Hidden } else { Traces::None })
+    }
+
+    /// Each commit keeps its own, until the log is cleaned up.
+    async fn kept_receipts(&self, run: &Run, oldest: Version) -> Result<Vec<Receipt>> {
+        let (state, mut receipts) = (self.state(run).await?, Vec::<Receipt>::new());
+        let mut end = state.head.as_ref().filter(|_| oldest > 0).map_or(0, |head| head.version + 1);
+        while end > 0 && receipts.iter().all(|receipt| receipt.last >= oldest) {
+            let versions = end.saturating_sub(REQUESTS_AT_ONCE as u64)..end;
+            end = versions.start;
+            let read = versions.map(|version| log::fetch(&state.place, vec![state.place.commit(version)]).boxed());
+            let commits = futures::future::join_all(Vec::from_iter(read)).await;
+            if commits.iter().all(Result::is_err) {
+                break;
+            }
+            receipts.extend(commits.into_iter().flatten().flatten().filter_map(|commit| {
+                let first: Value = serde_json::from_slice(commit.split(|&byte| byte == b'\n').next()?).ok()?;
+                serde_json::from_value(first["commitInfo"][marks(run).name()].clone()).ok()
+            }));
+        }
+        Ok(receipts)
+    }
+}
+
+fn marks(run: &Run) -> Marks {
+    Marks::new(&run.uid, &run.connection)
+}
+
+/// A vacuum may have removed one, a gateway may have answered in the store's place, and a worker may have another disk at that path.
+async fn require_files(place: &Place, staged: &[Staged]) -> Result<()> {
+    let mut looks = Vec::new();
+    for (name, bytes) in staged.iter().flat_map(|job| &job.names) {
+        let look = async move {
+            let is_whole = in_time(place.store.head(&place.file(name))).await?.size == *bytes;
+            if is_whole { Ok(()) } else { Err(RetryableFailure::Other("a new file of the table is not whole".into())) }
+        };
+        looks.push(look.boxed());
+    }
+    stream::iter(looks).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+}
+
+/// Those of the commit that follows `head`.
+fn actions(
+    run: &Run,
+    (target, head): (&Target, Option<&DeltaHead>),
+    (to, receipt): (Version, Option<&Receipt>),
+    staged: &[Staged],
+) -> Vec<Value> {
+    let (marks, now, partition_by) = (marks(run), now_ms(), &target.destination.partition_by);
+    let info = json!({"commitInfo": {
+        "timestamp": now, "operation": "WRITE", "isBlindAppend": true, "engineInfo": concat!("Baton/", env!("CARGO_PKG_VERSION")),
+        "operationParameters": {"mode": "Append", "partitionBy": json!(partition_by).to_string()},
+        "userMetadata": format!("run {} up to version {to}", run.id),
+    }});
+    let mut actions = vec![info, marks.set_version(to)];
+    match (head, receipt) {
+        (None, _) => actions.extend(columns::creation(target)),
+        (Some(_), None) => {}
+        (Some(head), Some(new)) => {
+            let before = marks.receipt(head).filter(|before| before.last == new.after);
+            let (after, digest) =
+                before.map_or((new.after, new.digest), |before| (before.after, before.digest ^ new.digest));
+            let sum = Receipt { after, digest, ..new.clone() };
+            let adjusted = marks.adjusted(head) + staged.iter().map(|job| job.written.adjusted).sum::<u64>();
+            actions.extend(marks.set_receipt(&sum, adjusted, head.version + 1));
+            actions[0]["commitInfo"][marks.name()] = json!(sum);
+        }
+    }
+    let files = staged.iter().flat_map(|job| job.names.iter().zip(&job.written.files));
+    actions.extend(files.map(|((name, bytes), contents)| {
+        let values = BTreeMap::from_iter(partition_by.iter().zip(&contents.partition));
+        json!({"add": {
+            "path": name, "partitionValues": values, "size": bytes, "modificationTime": now, "dataChange": true,
+            "stats": contents.statistics,
+        }})
+    }));
+    actions
+}

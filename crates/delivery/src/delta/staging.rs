@@ -1,0 +1,208 @@
+//! Has a transaction's files written. Each worker writes those of the batches that it has saved, and the sink writer the rest, and
+//! those of any worker that fails.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_frontend::{DelivererReply, DelivererRequest};
+use baton_protocol::{Version, checkpoint::SinkBatch, codec, copies::Member};
+use baton_sandbox::{Event, Job, Limits};
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, join_all},
+    stream,
+};
+use object_store::ObjectStoreExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Lake, Target,
+    files::{DELTA_FILES_TASK, Request, Written},
+    log::in_time,
+    place::Place,
+    unnamed::Unnamed,
+};
+use crate::{
+    sandboxed::blocking,
+    sink::{Result, RetryableFailure, Rows},
+    transaction::PageRows,
+};
+
+/// A job is one file, unless the table is partitioned. It ends at so many stored bytes, or rows.
+const JOB_BYTES: u64 = 64 << 20;
+const JOB_ROWS: u64 = 4 << 20;
+/// What a job may take, beside a multiple of its largest batch, and what it usually takes.
+const MEMORY_BYTES: usize = 1 << 30;
+const USUAL_BYTES: u64 = 512 << 20;
+/// Between two batches or files.
+const PROCESSOR_TIME: Duration = Duration::from_secs(60);
+
+/// What one job has written.
+#[derive(Serialize, Deserialize)]
+pub struct Staged {
+    /// The name and size of each of the [`Written::files`].
+    pub names: Vec<(String, u64)>,
+    pub written: Written,
+}
+
+/// A job for another worker. That finds the table and the right to write there by itself.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    id: String,
+    uid: String,
+    connection: String,
+    /// A version of the table. A worker that does not see it has another disk at that path.
+    witness: u64,
+    batches: Vec<(Version, SinkBatch)>,
+}
+
+/// For a worker with so many threads, and so much memory for tables.
+pub fn jobs_at_once(threads: usize, table_bytes: u64) -> usize {
+    threads.min((table_bytes / USUAL_BYTES) as usize).max(1)
+}
+
+impl Lake {
+    /// Gives each job's outcome, with the positions of its batches.
+    pub(super) async fn stage(
+        &self,
+        source: &PageRows<'_>,
+        batches: &[Rows<'_>],
+        (target, place, witness): (&Target, &Place, u64),
+        unnamed: &Unnamed,
+    ) -> Result<Vec<(Vec<usize>, Staged)>> {
+        let mut by_holder = BTreeMap::<String, (Member, Vec<usize>)>::new();
+        // A few rows are not worth a file for each worker.
+        let is_small = batches.iter().map(|rows| rows.batch.stored_bytes()).sum::<u64>() <= JOB_BYTES / 4;
+        for (at, rows) in batches.iter().enumerate() {
+            let holder = if is_small { self.worker.member().clone() } else { self.worker.holder_of(rows.batch) };
+            by_holder.entry(holder.name.clone()).or_insert_with(|| (holder, Vec::new())).1.push(at);
+        }
+        // After a failure no job begins. Those under way are waited for, so that their files can be removed.
+        let (mut holders, failure) = (Vec::new(), &Mutex::new(None));
+        for (holder, held) in by_holder.values() {
+            let at_once = jobs_at_once(holder.threads, holder.table_bytes);
+            let mut jobs = Vec::new();
+            for job in cut(held, batches) {
+                let rows = Vec::from_iter(job.iter().map(|&at| batches[at]));
+                let staging = self.stage_at(holder, source, rows, (target, place, witness));
+                let outcome = async move {
+                    if failure.lock().is_some() {
+                        return None;
+                    }
+                    let staged = staging.await.map_err(|cause| _ = failure.lock().get_or_insert(cause)).ok()?;
+                    staged.names.iter().for_each(|(name, _)| unnamed.add(name));
+                    Some((job, staged))
+                };
+                jobs.push(outcome.boxed());
+            }
+            holders.push(stream::iter(jobs).buffer_unordered(at_once).collect::<Vec<_>>().boxed());
+        }
+        let jobs = join_all(holders).await.into_iter().flatten().flatten().collect();
+        failure.lock().take().map_or(Ok(jobs), Err)
+    }
+
+    async fn stage_at(
+        &self,
+        holder: &Member,
+        source: &PageRows<'_>,
+        batches: Vec<Rows<'_>>,
+        (target, place, witness): (&Target, &Place, u64),
+    ) -> Result<Staged> {
+        let (id, uid, connection) = (source.run.id.clone(), source.run.uid.clone(), source.run.connection.clone());
+        let order = Order {
+            id,
+            uid,
+            connection,
+            witness,
+            batches: batches.iter().map(|it| (it.version, it.batch.clone())).collect(),
+        };
+        if holder.name != self.worker.name() {
+            match self.worker.ask_deliverer(holder, &DelivererRequest::Stage { job: codec::encode(&order) }).await {
+                Ok(DelivererReply::Staged(reply)) if let Ok(staged) = codec::decode(&reply) => return Ok(staged),
+                other => tracing::warn!(
+                    run = order.id,
+                    worker = holder.name,
+                    cause = other.err(),
+                    "a worker has not written its rows"
+                ),
+            }
+        }
+        self.write_files(&order, target, place, &|at| source.read(batches[at]).boxed()).await
+    }
+
+    /// Carries out an encoded order.
+    pub async fn stage_for_another(&self, order: &Bytes) -> Result<Bytes> {
+        let order: Order = codec::decode(order).map_err(|error| RetryableFailure::Other(error.to_string()))?;
+        let (Order { id, uid, .. }, worker) = (&order, &self.worker);
+        let target = self.target(id, uid, &order.connection).await?;
+        let place = self.place(&target.destination.table).await?;
+        worker.may_write(id, uid, &place.name).await?;
+        in_time(place.store.head(&place.commit(order.witness))).await?;
+        let (batches, position) = (&order.batches, target.position);
+        let read = |at: usize| async move { Ok(worker.sink_rows(id, uid, position, &batches[at].1).await?) }.boxed();
+        let staged = worker.on_behalf_of(id, uid, self.write_files(&order, &target, &place, &read)).await;
+        Ok(codec::encode(&staged.map_err(RetryableFailure::Other)??))
+    }
+
+    /// `read` gives the rows of the order's batch at a position.
+    async fn write_files<'a>(
+        &self,
+        order: &Order,
+        target: &Target,
+        place: &Place,
+        read: &(dyn Fn(usize) -> BoxFuture<'a, Result<Bytes>> + Sync),
+    ) -> Result<Staged> {
+        // A small job does not wait for the large ones, or a stream would stand still behind a night's run.
+        let bytes = Vec::from_iter(order.batches.iter().map(|(_, batch)| batch.stored_bytes()));
+        let is_small = order.batches.iter().all(|(_, batch)| batch.file().is_none());
+        let _turn = if is_small { None } else { Some(self.turns.acquire().await) };
+        let request = codec::encode(&Request {
+            id: order.id.clone(),
+            uid: order.uid.clone(),
+            columns: target.columns.clone(),
+            partition_by: target.destination.partition_by.clone(),
+            batches: order.batches.iter().map(|(version, batch)| (*version, batch.offset)).collect(),
+        });
+        let memory_bytes = MEMORY_BYTES + 8 * bytes.into_iter().max().unwrap_or(0) as usize;
+        let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
+        let next = |mut job: Job| job.wait().map(|event| (job, event));
+        let (mut job, mut event) = blocking(move || next(Job::start(DELTA_FILES_TASK, limits, &request)?)).await?;
+        let (mut names, unnamed, mut batches_read) = (Vec::new(), Unnamed::new(place), 0);
+        loop {
+            let answer = match event {
+                Event::Question(file) if !file.is_empty() => {
+                    let (name, bytes) = (format!("part-{:032x}.parquet", rand::random::<u128>()), file.len() as u64);
+                    unnamed.add(&name);
+                    place.store.put(&place.file(&name), file.into()).await?;
+                    names.push((name, bytes));
+                    Bytes::new()
+                }
+                Event::Question(_) => {
+                    batches_read += 1;
+                    read(batches_read - 1).await?
+                }
+                Event::Done(reply) => {
+                    let written: Result<_, String> =
+                        codec::decode(&Bytes::from(reply.bytes)).expect("this same program has encoded it");
+                    let written = written.map_err(RetryableFailure::Other)?;
+                    unnamed.keep();
+                    return Ok(Staged { names, written });
+                }
+            };
+            (job, event) = blocking(move || job.answer(&answer).and_then(|()| next(job))).await?;
+        }
+    }
+}
+
+/// Cuts the batches at these positions into jobs of about equal size.
+fn cut(held: &[usize], batches: &[Rows]) -> Vec<Vec<usize>> {
+    let weight = |&at: &usize| batches[at].batch.stored_bytes().max(batches[at].batch.rows * (JOB_BYTES / JOB_ROWS));
+    let total: u64 = held.iter().map(weight).sum();
+    let (each, mut so_far) = (total.div_ceil(total.div_ceil(JOB_BYTES).max(1)), 0);
+    let is_last = |at: &usize| {
+        so_far = if so_far + weight(at) >= each { 0 } else { so_far + weight(at) };
+        so_far == 0
+    };
+    held.split_inclusive(is_last).map(Vec::from).collect()
+}

@@ -1,0 +1,85 @@
+//! A file's statistics, as a commit has them. Readers skip files by them, so a bound that could be misread is left out.
+
+use std::collections::BTreeMap;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch},
+    compute::{SortOptions, cast, sort_limit},
+    datatypes::{
+        DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, Schema, TimestampMicrosecondType,
+    },
+    temporal_conversions::{date32_to_datetime, timestamp_ms_to_datetime},
+};
+use chrono::Datelike;
+use parquet::{arrow::arrow_reader::statistics::StatisticsConverter, file::metadata::ParquetMetaData};
+use serde::Serialize;
+use serde_json::{json, value::RawValue};
+
+#[derive(Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Statistics<'a> {
+    num_records: i64,
+    min_values: BTreeMap<&'a str, Box<RawValue>>,
+    max_values: BTreeMap<&'a str, Box<RawValue>>,
+    null_count: BTreeMap<&'a str, usize>,
+}
+
+/// For a file with this `footer` and these columns. The `rows` need not have those that are constant.
+pub fn of_file(footer: &ParquetMetaData, schema: &Schema, rows: &[RecordBatch]) -> String {
+    let mut all = Statistics { num_records: footer.file_metadata().num_rows(), ..Statistics::default() };
+    // A struct's are those of its fields.
+    for field in schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_))) {
+        let (name, groups) = (field.name().as_str(), footer.row_groups());
+        let mut values = rows.iter().filter_map(|batch| batch.column_by_name(name));
+        all.null_count.insert(name, values.clone().map(|column| column.null_count()).sum());
+        // A footer's bounds leave NaN out, which Spark takes for the greatest number.
+        if !field.data_type().is_nested()
+            && !values.any(has_nan)
+            && let Ok(stored) = StatisticsConverter::try_new(name, schema, footer.file_metadata().schema_descr())
+            && let Some(least) = stored.row_group_mins(groups).ok().and_then(|bounds| extreme(&bounds, false))
+            && let Some(greatest) = stored.row_group_maxes(groups).ok().and_then(|bounds| extreme(&bounds, true))
+        {
+            all.min_values.insert(name, least);
+            all.max_values.insert(name, greatest);
+        }
+    }
+    serde_json::to_string(&all).expect("they are plain data")
+}
+
+fn has_nan(values: &ArrayRef) -> bool {
+    match values.data_type() {
+        DataType::Float32 => values.as_primitive::<Float32Type>().values().iter().any(|it| it.is_nan()),
+        DataType::Float64 => values.as_primitive::<Float64Type>().values().iter().any(|it| it.is_nan()),
+        _ => false,
+    }
+}
+
+/// The least or the greatest of the row groups' bounds, in JSON.
+fn extreme(bounds: &ArrayRef, is_greatest: bool) -> Option<Box<RawValue>> {
+    let bound = sort_limit(bounds, Some(SortOptions { descending: is_greatest, nulls_first: false }), Some(1)).ok()?;
+    let is_usual = |time: &chrono::NaiveDateTime| (1..=9999).contains(&time.year());
+    let text = match bound.data_type() {
+        _ if bound.is_null(0) => return None,
+        DataType::Utf8 => json!(bound.as_string::<i32>().value(0)).to_string(),
+        DataType::Decimal128(..) => bound.as_primitive::<Decimal128Type>().value_as_string(0),
+        DataType::Float32 | DataType::Float64 => {
+            let number = cast(&bound, &DataType::Float64).ok()?.as_primitive::<Float64Type>().value(0);
+            serde_json::Number::from_f64(number)?.to_string()
+        }
+        DataType::Date32 => {
+            format!("\"{}\"", date32_to_datetime(bound.as_primitive::<Date32Type>().value(0)).filter(is_usual)?.date())
+        }
+        // The protocol has milliseconds. Not every reader allows for a greatest that is cut short.
+        DataType::Timestamp(_, zone) => {
+            let micros = bound.as_primitive::<TimestampMicrosecondType>().value(0);
+            let millis = micros.div_euclid(1000) + i64::from(is_greatest && micros % 1000 != 0);
+            let time = timestamp_ms_to_datetime(millis).filter(is_usual)?.format("%Y-%m-%dT%H:%M:%S%.3f");
+            format!("\"{time}{}\"", if zone.is_some() { "Z" } else { "" })
+        }
+        other if other.is_integer() => {
+            cast(&bound, &DataType::Int64).ok()?.as_primitive::<Int64Type>().value(0).to_string()
+        }
+        _ => return None,
+    };
+    RawValue::from_string(text).ok()
+}

@@ -1,0 +1,126 @@
+//! What any worker does for delivery, whether or not it is a sink writer. `baton-delivery` does the work.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use baton_cluster::rpc::Rpc;
+use baton_net::Traffic;
+use baton_protocol::{
+    checkpoint::SinkBatch,
+    copies::Member,
+    delivery::Destination,
+    origin::{Origin, Tag},
+    view::Refusal,
+};
+use baton_store::LocalStores;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Worker, unavailable};
+
+/// See the module.
+#[async_trait]
+pub trait Deliverer: Send + Sync {
+    /// Where a table at this path really is, or why the worker may not write there.
+    async fn locate(&self, path: &str) -> Result<String, String>;
+
+    /// Answers a call.
+    async fn answer(&self, request: DelivererRequest) -> Result<DelivererReply, String>;
+}
+
+/// A call to a [`Deliverer`].
+#[derive(Serialize, Deserialize)]
+pub enum DelivererRequest {
+    /// For the highest [rank](Destination::rank) in a database.
+    HighestRank {
+        /// The database's.
+        connection: String,
+    },
+    /// Has rows written to a table's files, which no commit names yet.
+    Stage {
+        /// Which rows, and which table.
+        job: Bytes,
+    },
+}
+
+/// What a [`DelivererRequest`] gets.
+#[derive(Serialize, Deserialize)]
+pub enum DelivererReply {
+    /// It is 0 if there is none.
+    HighestRank(u64),
+    /// What has been written.
+    Staged(Bytes),
+}
+
+impl Rpc for DelivererRequest {
+    const SERVICE: u8 = 12;
+    type Reply = Result<DelivererReply, String>;
+
+    fn failed(cause: String) -> Self::Reply {
+        Err(cause)
+    }
+
+    fn traffic(&self) -> Traffic {
+        Traffic::Bulk
+    }
+
+    fn time_limit(&self) -> Option<Duration> {
+        Some(Duration::from_secs(600))
+    }
+}
+
+impl Worker {
+    /// Comes before it takes submissions.
+    pub fn set_deliverer(&self, deliverer: Arc<dyn Deliverer>) {
+        self.deliverer.get_or_init(|| deliverer);
+    }
+
+    pub(crate) fn deliverer(&self) -> Result<&dyn Deliverer, String> {
+        self.deliverer.get().map(|it| &**it).ok_or_else(|| format!("{} does not deliver yet", self.name()))
+    }
+
+    /// Answers another worker's call.
+    pub async fn answer_as_deliverer(&self, request: DelivererRequest) -> Result<DelivererReply, String> {
+        self.deliverer()?.answer(request).await
+    }
+
+    /// Calls another worker's [`Deliverer`].
+    pub async fn ask_deliverer(&self, member: &Member, request: &DelivererRequest) -> Result<DelivererReply, String> {
+        self.parts.fleet.call(member, request).await.map_err(|error| error.to_string())?
+    }
+
+    /// The worker that has written the batch's file, if it seems to be up. Otherwise it is this one.
+    pub fn holder_of(&self, batch: &SinkBatch) -> Member {
+        let (fleet, writer) = (&self.parts.fleet, batch.file().and_then(|file| Origin::of(file.group)));
+        let has_written = |member: &&Member| writer.is_some_and(|it| it.writer == Tag::of_worker(&member.name));
+        let members = fleet.known();
+        let holder = members.iter().find(has_written).filter(|member| !member.has_left() && !fleet.is_suspect(member));
+        holder.unwrap_or(&fleet.me).clone()
+    }
+
+    /// This worker, as the others know it.
+    pub fn member(&self) -> &Member {
+        &self.parts.fleet.me
+    }
+
+    /// Whether all the members that it knows are on its host.
+    pub fn is_on_one_host(&self) -> bool {
+        self.parts.fleet.known().iter().all(|member| member.has_left() || member.host == self.member().host)
+    }
+
+    /// See [`Registry::until_delta_tables`](baton_cluster::Registry::until_delta_tables).
+    pub async fn until_delta_tables(&self, least: usize) {
+        self.parts.registry.until_delta_tables(least).await;
+    }
+
+    /// A run's first sink that goes to this connection: its destination, its position, and its columns as an empty table.
+    pub async fn sink_of(&self, id: &str, uid: &str, connection: &str) -> Result<(Destination, usize, Bytes), Refusal> {
+        let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
+        let record = self.meant(&entry, id, &mut Some(uid.into())).await?;
+        let destination = record.facts.destinations.iter().find(|it| it.connection == connection);
+        let destination = destination.ok_or_else(|| Refusal::NotFound(format!("run {id} has no such sink")))?;
+        let submission = self.parts.submissions.load(record).await?;
+        let (position, table) = submission.columns.find(&format!("sinks/{}", destination.sink))?;
+        Ok((destination.clone(), position, table.arrow.clone()))
+    }
+}
