@@ -48,10 +48,16 @@ def logs(cluster):
 
 def test_a_carried_row_of_over_1_gib_names_the_limit(tmp_path):
     write(tmp_path / "claims", {"id": range(8)})
-    steps = huge_rows("SELECT count(*) AS n FROM claims") | {"out": "SELECT count(*) AS n FROM kept"}
+    # With a stream every version is saved. So short a run would otherwise end before its table is.
+    (tmp_path / "days").mkdir()
+    for day in "days/1", "days/2":
+        write(tmp_path / day, {"id": [1]})
+        (tmp_path / day / "_SUCCESS").touch()
+    steps = huge_rows("SELECT count(*) AS n FROM claims") | {"out": "SELECT count(*) AS n FROM kept, days"}
     carry = {"kept": {"key": ["n"], "start": "SELECT * FROM notes"}}
+    inputs = {"claims": "claims/", "days": "days/{iteration}/"}
     with Cluster(tmp_path / "cluster", 2, "--memory", "32GiB", BATON_STRATEGY="shuffle") as cluster:
-        _, status = run_to_its_end(cluster, tmp_path, {"claims": "claims/"}, steps, carry=carry)
+        _, status = run_to_its_end(cluster, tmp_path, inputs, steps, carry=carry)
     assert (status["reason"] or "").startswith("halted: a row of a carried table takes 115"), status
 
 

@@ -119,7 +119,8 @@ def test_a_model(cluster, tmp_path):
     options = {"objective": "multi:softprob", "num_class": 2, "nthread": 1}
     kinds = xgboost.train(options, xgboost.DMatrix(features, [0, 1], enable_categorical=True), 1)
     files = {"models/fraud.txt": model.model_to_string(), "models/kinds.json": kinds.save_raw("json").decode()}
-    assert scored(cluster, tmp_path, "models:", files) == [(1, 0.5, [0.5, 0.5])]
+    reasons = [{"feature": name, "contribution": 0.0} for name in features]
+    assert scored(cluster, tmp_path, "models:", files) == [(1, 0.5, [0.5, 0.5], reasons)]
 
 
 def test_the_options_of_a_csv_file(cluster, tmp_path):
