@@ -36,12 +36,16 @@ What thinking through failures added:
 
 ## Speed
 
-`bench/delta_sink.py`: an integer, a float and a short text, on three workers of one thread and three cores of a very busy host, with the table in memory. One run each.
+`bench/delta_sink.py`: an integer, a float and a short text, on three workers of one thread and three cores of a very busy host, with the table in memory.
 
 | rows | saved, fully optimized build | saved, development build | then delivered, development build | files |
 | --- | --- | --- | --- | --- |
-| 20 million | 3.0 s | 4.3 s | 3.4 s | 6, of 224 MiB |
-| 100 million | 15.3 s | 25.0 s | 11.2 s | 45, of 1,118 MiB |
+| 20 million | 2.5 s | 3.2; 4.4 s | 3.2; 3.5 s | 6, of 224 MiB |
+| 20 million, with the first digest | 3.0 s | 4.3 s | 3.4 s | the same |
+| 100 million, with the first digest | 15.3 s | 25.0 s | 11.2 s | 45, of 1,118 MiB |
+
+The first digest of rows mixed integers and XXH3 by column. But a collision would pass another cluster's rows for this run's, so it is BLAKE3 of each row now, as for PostgreSQL. The host's load fell between
+the measurements, so they do not show what that costs, and 100 million rows were not timed again.
 
 The aim was twice the time of saving. The holder of a batch writes it, so no row crosses the network, and `_run` and `_uid` are written as one run of a dictionary's index without being looked at.
 Neither was timed by itself, and nor were S3, partitions or many machines.

@@ -88,7 +88,9 @@ function heading(status, place) {
         fact("Runs on", count(status.workers.length, "worker")),
         status.coordinator && fact("Coordinator", status.coordinator),
         fact("Epoch", status.epoch ?? "not confirmed"),
-        status.deliveries.map(({ table, version }) => fact(`PostgreSQL: ${table}`, `through version ${version}`)),
+        status.deliveries.map(({ connection, table, version }) =>
+          fact(`${connection.startsWith("delta.") ? "Delta" : "PostgreSQL"}: ${table}`, `through version ${version}`),
+        ),
       ),
     ),
     status.reason && h("p.notice", { class: status.phase }, status.reason),
