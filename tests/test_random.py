@@ -1,12 +1,14 @@
 """Random workflows agree with the oracle. To replay one: `pytest tests/test_random.py --seeds SEED`."""
 
-from generator import Pipelines, Queues, random_case, random_names, random_scoring
+from generator import Pipelines, Queues, random_case, random_names, random_ranges, random_scoring
 from harness import Case
 
 
 def pytest_generate_tests(metafunc):
     first, _, end = metafunc.config.getoption("seeds").partition(":")
-    step = 3 if metafunc.function in (test_random_queue, test_random_scoring, test_random_names) else 1
+    step = (
+        3 if metafunc.function in (test_random_queue, test_random_scoring, test_random_names, test_random_ranges) else 1
+    )
     metafunc.parametrize("seed", range(int(first), int(end or int(first) + 1), step))
 
 
@@ -24,6 +26,10 @@ def test_random_queue(seed, run_every_way, tmp_path):
 
 def test_random_scoring(seed, run_every_way, tmp_path):
     check(Case.parse(f"scoring/{seed}", random_scoring(seed)), seed, run_every_way, tmp_path)
+
+
+def test_random_ranges(seed, run_every_way, tmp_path):
+    check(Case.parse(f"ranges/{seed}", random_ranges(seed)), seed, run_every_way, tmp_path)
 
 
 def test_random_names(seed, cluster, tmp_path):

@@ -7,6 +7,7 @@ from .names import random_names
 from .pipelines import Pipelines
 from .queries import Queries
 from .queues import Queues
+from .ranges import random_ranges
 from .scorings import random_scoring
 from .skips import Skips
 from .workflows import random_case
@@ -21,5 +22,6 @@ __all__ = [
     "random_corners",
     "random_joins",
     "random_names",
+    "random_ranges",
     "random_scoring",
 ]

@@ -78,6 +78,11 @@ pub(crate) trait Operation: Send {
         Ok(None)
     }
 
+    /// The same in the midst of its rows, from a join that makes no pairs. There may be any number of those.
+    fn push_partials(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
+        self.merge(partials, next)
+    }
+
     /// About how much memory it will have needed by the time that it finishes, if that has no bound.
     fn held_bytes(&self) -> usize {
         0
@@ -517,6 +522,15 @@ impl Downstream<'_, '_> {
                 }),
                 None => next.merge_settled(remainder),
             })
+        })
+    }
+
+    /// Gives partial groups to the aggregate that is so many sole readers further on.
+    pub fn push_partials(&mut self, partials: &Batch, distance: usize) -> Result<()> {
+        self.position.inspect(|&position| self.ledger.charge(position));
+        self.run(0, |operation, next| match distance {
+            1 => operation.push_partials(partials.clone(), next),
+            _ => next.push_partials(partials, distance - 1),
         })
     }
 

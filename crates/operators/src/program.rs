@@ -295,6 +295,7 @@ impl Compiler<'_> {
             }
             Operator::Join(table, join) => {
                 let spec = JoinSpec::new(join, &pipe.schema, kernels).read_by(pipe);
+                let spec = spec.searching(pipe, plan.tables[*table].schema.fields().len());
                 let spec = if has_fixed_keys { spec.with_fixed_keys(join, &plan.tables[*table]) } else { spec };
                 let (spec, lookup) = (Arc::new(spec), self.lookups);
                 self.lookups += 1;

@@ -92,6 +92,8 @@ pub(crate) const RULES: &[Rule] = {
         rule("free-comma-joins", Enabled, Graph(comma_joins::free_comma_joins)),
         // After the rules that filter its tables, whose sizes it goes by.
         rule("order-joins", Enabled, Moves(join_order::order_joins)),
+        // After ordering and push-down, which would both undo it.
+        rule("search-moving-ranges", Enabled, Moves(range_joins::search_moving_ranges)),
         // After ordering, which has put the joins that drop the most rows first.
         rule("distribute-joins-over-unions", Enabled, Graph(union_joins::distribute_joins_over_unions)),
         // After ordering, as it gives nodes a second reader, and so would fix the order that was written.

@@ -8,6 +8,7 @@ mod partial_groups;
 mod radix_partitions;
 mod sorted;
 mod spec;
+mod state_tree;
 mod trial;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub(crate) use self::{
     numbered::{FixedAggregate, NumberedSpec},
     partial_groups::{Condensed, PartialGroups},
     spec::{AggregateSpec, Phase},
+    state_tree::{Cover, StateTree},
 };
 use self::{
     distinct::Distinct,
@@ -149,6 +151,11 @@ impl Aggregate {
             }
         };
         self.rows += rows;
+        self.adapt(groups, next)
+    }
+
+    /// Flushes or partitions its groups if they have become many, where their number is known.
+    fn adapt(&mut self, groups: Option<usize>, next: &mut Downstream) -> Result<()> {
         let Some(groups) = groups else { return Ok(()) };
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows, self.held_bytes()) {
             self.flush(next)?;
@@ -270,6 +277,21 @@ impl Operation for Aggregate {
         let grouping = find_groups(&mut self.groups, keys, partials.rows(), self.spec.kernels)?;
         self.long_bytes += long_bytes(partials.columns(), partials.rows());
         Call::merge_all(&mut self.calls, &grouping, self.groups.len(), states)
+    }
+
+    fn push_partials(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
+        self.add_first(next)?;
+        if self.passing_rows > 0 {
+            self.passing_rows = self.passing_rows.saturating_sub(partials.rows());
+            return next.emit(partials);
+        }
+        self.merge(partials, next)?;
+        self.is_scattered = !self.groups.is_in_order();
+        let groups = match &mut self.partitions {
+            Some(partitions) => partitions.settle(&self.spec)?,
+            None => Some(self.groups.len()),
+        };
+        self.adapt(groups, next)
     }
 
     fn held_bytes(&self) -> usize {

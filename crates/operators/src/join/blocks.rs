@@ -54,8 +54,7 @@ impl BlockJoin {
             self.matcher.right_matched = vec![false; if spec.keeps_right() { rows.rows() } else { 0 }];
             for (left_matched, left, key) in &mut pieces {
                 let ids = index.keys.find(key.columns(), left.rows(), spec.nulls_match)?;
-                let matches = ids.iter().map(|&id| index.keys.rows_of(id));
-                self.matcher.try_pairs(left, &index.rows, matches.zip(0..), left_matched, next)?;
+                self.matcher.try_matches(left, &index, &ids, left_matched, next)?;
             }
             if spec.keeps_right() {
                 right_matched.resize(rows.rows(), false);

@@ -9,7 +9,7 @@ use arrow::buffer::BooleanBuffer;
 use baton_columns::{Batch, Column, Kernels, Selection, is_stored_as_ints, simd};
 use parking_lot::Mutex;
 
-use super::{bloom_filter::BloomFilter, consecutive::Consecutive, ranks::Ranks};
+use super::{bloom_filter::BloomFilter, consecutive::Consecutive, ranks::Ranks, sorted::Sortings};
 use crate::{
     Result,
     carried::Earlier,
@@ -33,6 +33,7 @@ pub(crate) struct Index {
     narrow_rows: OnceLock<Batch>,
     /// Of a carried table, until its next update.
     pub earlier: Mutex<Option<Earlier>>,
+    pub(super) sortings: Sortings,
 }
 
 /// The part of an index that depends on the key columns alone.
@@ -93,6 +94,7 @@ impl Index {
             is_fixed: false,
             narrow_rows: OnceLock::new(),
             earlier: Mutex::default(),
+            sortings: Sortings::default(),
         }
     }
 

@@ -15,6 +15,9 @@ mod matches;
 mod packed;
 mod pairs;
 mod ranks;
+mod search;
+mod sorted;
+mod totals;
 
 use std::{ops::Range, sync::Arc};
 
@@ -25,7 +28,7 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection, simd};
 use baton_plan::{Expr, ExprKind, JoinKind, Pipe, Role, Scope, Table, has_floats};
 
-use self::{blocks::BlockJoin, fixed::FixedJoinSpec, pairs::Pairs};
+use self::{blocks::BlockJoin, fixed::FixedJoinSpec, pairs::Pairs, search::Search};
 pub(crate) use self::{
     fixed::ranks,
     index::{Found, Index, Keys},
@@ -39,6 +42,9 @@ use crate::{
     part::IndexName,
 };
 
+/// Fewer right rows are tried one by one in a join without a key, as constants.
+const LEAST_SEARCHED_ROWS: usize = 64;
+
 pub(crate) struct JoinSpec {
     kind: JoinKind,
     nulls_match: bool,
@@ -48,6 +54,7 @@ pub(crate) struct JoinSpec {
     /// Left and right columns that are the same in every pair, so that the right one need never be gathered.
     twins: Vec<(usize, usize)>,
     condition: Option<Evaluator>,
+    search: Option<Search>,
     /// Of an inner join, [`bands::summed_from`].
     summed_from: Option<usize>,
     /// See [`baton_plan::Reuse::row_key`].
@@ -71,6 +78,7 @@ impl JoinSpec {
                 .condition
                 .as_ref()
                 .map(|condition| Evaluator::with_kernels(std::slice::from_ref(condition), kernels)),
+            search: None,
             summed_from: None,
             row_key: Vec::new(),
             fixed: None,
@@ -88,6 +96,15 @@ impl JoinSpec {
             row_key,
             ..self
         }
+    }
+
+    /// Lets it leave out the pairs that it, or a filter that follows it, is sure to drop. The right side has so many columns.
+    pub fn searching(self, pipe: &Pipe, right_width: usize) -> Self {
+        let width = self.schema.fields().len();
+        let left_width =
+            if self.gives_pairs() { width - right_width } else { width - usize::from(self.kind == JoinKind::Mark) };
+        let ranges = pipe.ranges(left_width..left_width + right_width).filter(|_| self.kernels == Kernels::Fast);
+        Self { search: ranges.map(Search::new), ..self }
     }
 
     /// Lets it remember its matches in `right`.
@@ -158,6 +175,12 @@ struct Join {
     first: Option<Batch>,
 }
 
+/// Right rows, and the left row that they may match.
+type Stretch = (Range<u32>, u32);
+
+/// Right rows; and if they have been sorted, the position of each in its index.
+type Right<'a> = (&'a Batch, Option<&'a [u32]>);
+
 /// Makes the join's rows, once the right rows with each left row's key have been found.
 struct Matcher {
     spec: Arc<JoinSpec>,
@@ -223,6 +246,7 @@ impl Join {
             spec.condition.as_ref().filter(|_| spec.right_exprs.is_empty() && kernels == Kernels::Fast)
             && (2..=left.rows()).contains(&index.rows.rows())
             && !self.spec.keeps_right()
+            && (spec.search.is_none() || index.rows.rows() < LEAST_SEARCHED_ROWS)
         {
             return self.matcher.push_row_by_row(left, &index.rows, condition, next);
         }
@@ -245,6 +269,11 @@ impl Join {
                 self.matcher.push_beside(left, &right, next)
             }
             Found::One(positions, right) => self.matcher.push_beside(left, &right.take(&positions), next),
+            Found::Ids(ids) if self.spec.search.is_some() && !keys.is_unique() => {
+                let mut left_matched = vec![false; left.rows()];
+                self.matcher.try_matches(&left, index, &ids, &mut left_matched, next)?;
+                self.matcher.emit_left(left, left_matched.into(), next)
+            }
             Found::Ids(ids) => {
                 self.matcher.push_found(left, &index.rows, ids, keys.is_unique(), |id| keys.rows_of(id), next)
             }
@@ -325,7 +354,7 @@ impl Matcher {
         next: &mut Downstream,
     ) -> Result<()> {
         let mut left_matched = vec![false; left.rows()];
-        self.try_pairs(&left, right, matches.zip(0..), &mut left_matched, next)?;
+        self.try_pairs(&left, (right, None), matches.zip(0..), &mut left_matched, next)?;
         if self.spec.kind == JoinKind::Inner { Ok(()) } else { self.emit_left(left, left_matched.into(), next) }
     }
 
@@ -334,8 +363,8 @@ impl Matcher {
     fn try_pairs(
         &mut self,
         left: &Batch,
-        right: &Batch,
-        stretches: impl Iterator<Item = (Range<u32>, u32)>,
+        right: Right,
+        stretches: impl Iterator<Item = Stretch>,
         left_matched: &mut [bool],
         next: &mut Downstream,
     ) -> Result<()> {
@@ -358,8 +387,8 @@ impl Matcher {
     fn try_all_pairs(
         &mut self,
         left: &Batch,
-        right: &Batch,
-        stretches: impl Iterator<Item = (Range<u32>, u32)>,
+        right: Right,
+        stretches: impl Iterator<Item = Stretch>,
         left_matched: &mut [bool],
         next: &mut Downstream,
     ) -> Result<()> {
@@ -378,7 +407,7 @@ impl Matcher {
     fn emit_pairs(
         &mut self,
         left: &Batch,
-        right: &Batch,
+        (right, order): Right,
         pairs: Pairs,
         left_matched: &mut [bool],
         next: &mut Downstream,
@@ -396,7 +425,9 @@ impl Matcher {
             mark(left_matched, &left_rows, &matched);
         }
         if self.spec.keeps_right() {
-            mark(&mut self.right_matched, &pairs.right_rows(), &matched);
+            let rows = pairs.right_rows().positions().to_buffer::<i32>();
+            let row = |pair: usize| order.map_or(rows[pair] as usize, |order| order[rows[pair] as usize] as usize);
+            matched.set_indices().for_each(|pair| self.right_matched[row(pair)] = true);
         }
         if self.spec.gives_pairs() { next.emit(candidates.filter(&matched)) } else { Ok(()) }
     }

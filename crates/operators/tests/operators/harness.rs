@@ -91,6 +91,14 @@ impl Chain {
             start_params: Default::default(),
             predicates: Arc::new(NoRules),
         });
+        let table = |part: &Arc<Part>| baton_plan::Table {
+            role: Role::Rows,
+            scope: Scope::EachVersion,
+            placement: Placement::Coordinator,
+            schema: part.schema().clone(),
+            fingerprint: 0,
+            by_split: None,
+        };
         Plan {
             graph,
             sizing: Sizing {
@@ -115,7 +123,7 @@ impl Chain {
                 pipes,
             }],
             edges: vec![Edge { from: 0, route: self.route.clone(), to: Target::Stage(1) }],
-            tables: Vec::new(),
+            tables: self.lookups.iter().map(table).collect(),
             row_counters: Vec::new(),
             replan: Default::default(),
         }

@@ -9,6 +9,7 @@ mod keys;
 mod needed_ranges;
 mod needs;
 mod partial_top_k;
+mod ranges;
 mod selectivity;
 mod variety;
 
@@ -21,6 +22,7 @@ pub(crate) use estimate::{Estimate, FLAGGED, SELECTIVITY, estimate_unscoped, is_
 pub(crate) use kept::is_kept;
 pub(crate) use needed_ranges::may_need_ranges;
 pub(crate) use needs::Needs;
+pub(crate) use ranges::pair_readers;
 pub(crate) use selectivity::KeyValues;
 
 use crate::rewrite::Scoped;
@@ -38,6 +40,8 @@ pub(crate) struct Facts {
     pub limits: Vec<Option<Limit>>,
     /// For each node, the columns that a later node joins, groups or partitions by.
     pub keys: Vec<BTreeSet<keys::Key>>,
+    /// See [`ranges::searched_shares`].
+    pub searched: Vec<[f64; 2]>,
     /// The name of each node.
     pub names: Vec<Name>,
     /// Whether a node has been counted, and had no rows; or has not, and is expected to have none.
@@ -55,6 +59,7 @@ impl Facts {
             estimates: estimate::estimates(&scoped, &limits, estimate::Outlook::Likely, &counted::Known::default()),
             limits,
             keys: keys::key_columns(&scoped.graph),
+            searched: ranges::searched_shares(&scoped.graph),
             names: (0..scoped.scopes.len()).map(|node| node as Name).collect(),
             is_idle: counted::reserves(&scoped.graph),
             is_counted: false,

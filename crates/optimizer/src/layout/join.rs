@@ -128,7 +128,8 @@ impl Chooser<'_> {
             (own, _) => own,
         };
         let lookup_keys = join.keys.iter().map(|(left, right)| if is_flipped { left } else { right });
-        let has_repeats = rows(inputs[lookup]) > 2.0 * self.facts.estimates[inputs[lookup]].groups(lookup_keys);
+        let values = self.facts.estimates[inputs[lookup]].groups(lookup_keys);
+        let has_repeats = rows(inputs[lookup]) > 2.0 * values;
         let pairs = if has_repeats && join.kind.gives_right_columns() { rows(self.node) } else { 0.0 };
         // Prepared rows remember their places in a carried table, and are sorted by its key if they are sharded by it.
         let is_gather = self.facts.scoped.prepared(inputs[probe]).is_some()
@@ -136,6 +137,11 @@ impl Chooser<'_> {
             && matches!(self.unrenamed(inputs[lookup]), Relation::Carried(_));
         let entries = rows(inputs[lookup]) / self.prices.lanes(&after[lookup]);
         let finding = if is_gather { cost::probe(1, 1.0) } else { cost::probe(join.keys.len(), entries) };
+        // If the other side could be searched, and this one cannot, all pairs with equal keys are made for nothing.
+        let shares = self.facts.searched[self.node];
+        let equal_keys = rows(inputs[probe]) * rows(inputs[lookup]) / values;
+        let is_unsearched = has_repeats && shares[lookup] > 2.0 * shares[probe];
+        let pairs = pairs + if is_unsearched { equal_keys * (shares[lookup] - shares[probe]) } else { 0.0 };
         let mut cost = self.prices.work(place, rows(inputs[probe]) * finding + pairs * cost::PAIR);
         let mut amortised = 0.0;
         for side in [0, 1] {

@@ -49,6 +49,10 @@ fn gates(graph: &Graph) -> Vec<Option<Expr>> {
             gates[id] = Some(None);
         }
         let gate = gates[id].flatten().or_else(|| own_gate(node));
+        // A join that has the gate in its own condition must not make its pairs either.
+        if matches!(node.relation, Relation::Join(..)) {
+            gates[id] = Some(gate);
+        }
         for input in node.relation.inputs() {
             gates[input] = Some(gate.filter(|_| gates[input].is_none_or(|others| others == gate)));
         }
@@ -57,7 +61,13 @@ fn gates(graph: &Graph) -> Vec<Option<Expr>> {
 }
 
 fn own_gate(node: &Node) -> Option<&Expr> {
-    let Relation::Filter(_, condition) = &node.relation else { return None };
+    let condition = match &node.relation {
+        Relation::Filter(_, condition) => condition,
+        Relation::Join(_, _, join) if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) => {
+            join.condition.as_ref()?
+        }
+        _ => return None,
+    };
     let is_gate = |part: &&Expr| part.depends_on_version() && columns_of([*part]).is_empty() && !part.can_fail();
     condition.conjuncts().into_iter().find(is_gate)
 }

@@ -26,6 +26,7 @@ pub(crate) mod outer_joins;
 pub(crate) mod partition_totals;
 pub(crate) mod pushdown;
 pub(crate) mod range_buckets;
+pub(crate) mod range_joins;
 pub(crate) mod row_totals;
 pub(crate) mod rule_columns;
 pub(crate) mod scopes;

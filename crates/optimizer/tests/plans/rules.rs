@@ -66,6 +66,11 @@ const OPTIONAL: &[(&str, &str)] = &[
          JOIN policies p ON p.policy_id = c.policy_id WHERE holder_age = 20",
     ),
     (
+        "search-moving-ranges",
+        "out: SELECT count(*) AS n FROM claims a JOIN claims b USING (diagnosis_code), (SELECT max(cutoff) AS most FROM bar) \
+         WHERE abs(a.amount_cents - b.amount_cents) <= most",
+    ),
+    (
         "distribute-joins-over-unions",
         "days: SELECT day, policy_id FROM claims WHERE day < 9 UNION ALL SELECT day + 1, policy_id FROM claims\n\
          out: SELECT day FROM days JOIN policies USING (policy_id) WHERE holder_age = 20 AND prior_claims = 9",

@@ -4,7 +4,7 @@ use arrow::datatypes::Schema;
 
 use super::{expr::sql, list};
 use crate::{
-    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Limit, Operator, Partitioning, Pipe, Plan, Route,
+    AggregateCall, Aggregation, EdgeId, Expr, Join, JoinKind, Limit, Operator, Partitioning, Pipe, Plan, Role, Route,
     SortKey, TableId, Target, Top, Window,
 };
 
@@ -20,7 +20,14 @@ impl Plan {
         match &pipe.operator {
             Operator::Project(exprs) => words.project(exprs, &pipe.schema),
             Operator::Filter(condition) => format!("keep rows where {}", words.expr(condition)),
-            Operator::Join(table, join) => words.join(*table, join),
+            Operator::Join(table, join) => {
+                let (right, width) = (&self.tables[*table].schema, input.fields().len());
+                let ranges = pipe.ranges(width..width + right.fields().len());
+                // One bound alone, or the state, is mostly a threshold, and has nothing to search.
+                let ranges = ranges.filter(|it| it.bounds().count() > 1 && self.tables[*table].role == Role::Rows);
+                let sorted = ranges.map(|it| Words { plan: self, input: right }.expr(&it.sorted[0].value.expr));
+                words.join(*table, join) + &sorted.map(|value| format!(", searching it by {value}")).unwrap_or_default()
+            }
             Operator::Fetch(table, join, partitioning) => {
                 let holders =
                     if *partitioning == Partitioning::Range { "where they were read" } else { "their shards" };

@@ -15,4 +15,5 @@ mod rel;
 mod subquery;
 
 pub use emit::Emitter;
+pub use joins::Key;
 pub use rel::{Column, Op, Rel};

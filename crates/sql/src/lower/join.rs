@@ -8,6 +8,7 @@ use datafusion_expr::{self as df, JoinType};
 use super::{Lowered, Lowering, Result, Scope, Site};
 use crate::{
     algebra::{Rel, expr::*},
+    query::asof_condition,
     sql_error::SqlError,
 };
 
@@ -34,9 +35,26 @@ impl Lowering<'_> {
             JoinType::RightAnti => (JoinKind::Anti, right, left),
             JoinType::LeftMark | JoinType::RightMark => return Err(SqlError::unsupported("a mark join")),
         };
-        let rel = self.join_on(first.rel, second.rel, kind, join.filter.as_ref(), &both)?;
+        let rel = match join.filter.as_ref().and_then(asof_condition) {
+            Some(_) if matches!(join.join_type, JoinType::RightSemi | JoinType::RightAnti) => {
+                return Err(SqlError::unsupported("this kind of ASOF JOIN").near("asof"));
+            }
+            Some(condition) => self.asof_join(first.rel, second.rel, kind, condition, &both)?,
+            None => self.join_on(first.rel, second.rel, kind, join.filter.as_ref(), &both)?,
+        };
         let scope = if matches!(kind, JoinKind::Semi | JoinKind::Anti) { first.scope } else { both };
         Ok(Lowered { rel, scope: Scope { schema: join.schema.clone(), ..scope }, order: vec![], written_keys: 0 })
+    }
+
+    fn asof_join(&mut self, left: Rel, right: Rel, kind: JoinKind, on: &df::Expr, scope: &Scope) -> Result<Rel> {
+        let mut site = Site { lowering: self, scope, rel: right, left: Some(left), guards: vec![] };
+        let mut on = conjuncts(site.condition(on)?);
+        let left = site.left.expect("it was set above");
+        if site.rel.depends_on(&left) {
+            return Err(SqlError::unsupported("an ASOF JOIN whose right side names the left").near("asof"));
+        }
+        let right = super::asof::with_ends(&left, site.rel, &mut on)?;
+        Ok(left.join(right, kind, on, None))
     }
 
     fn join_on(

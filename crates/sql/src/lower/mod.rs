@@ -4,6 +4,7 @@
 //! `CASE` or `AND` that guards them, and leaves subqueries that it cannot turn into joins.
 
 mod aggregate;
+mod asof;
 mod composite;
 mod formats;
 mod frame;

@@ -187,7 +187,7 @@ fn window_function(
 }
 
 /// The columns in which peers can differ.
-fn tie_breakers(window: &Window, columns: &[Column]) -> Vec<usize> {
+pub(super) fn tie_breakers(window: &Window, columns: &[Column]) -> Vec<usize> {
     let mut ids = vec![];
     for column in columns {
         let mut equal = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value));

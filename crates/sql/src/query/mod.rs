@@ -1,6 +1,7 @@
 //! From SQL text to DataFusion's logical plan: [`parse`], [`survey`], bind the [`names`], [`rewrite`], [`bind`] the types.
 
 mod aggregates;
+mod asof;
 mod bind;
 mod calls;
 mod clocks;
@@ -43,6 +44,7 @@ mod typing;
 mod wordings;
 mod written_types;
 
+pub use asof::asof_condition;
 pub use bind::Binder;
 pub use clocks::has_zone;
 pub use composites::{Composite, DESCENDING, NULLS_FIRST, between};

@@ -164,7 +164,8 @@ fn parse<T>(
         return Err(vec![SqlError::too_large()]);
     }
     let tokens = refuse_misleading_tokens(sql, &tokens).and_then(|()| reword(tokens)).map_err(|error| vec![error])?;
-    let tokens = announce_divisors(tokens);
+    let mut tokens = announce_divisors(tokens);
+    super::asof::announce_asof(&mut tokens);
     let mut parser =
         Parser::new(&StandardPrecedence).with_recursion_limit(MAX_RECURSION).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser).map_err(syntax)?;

@@ -83,6 +83,10 @@ impl Operation for FixedAggregate {
         self.chosen.get_or_insert_with(|| super::start(self.spec.plain.clone())).merge(partials, next)
     }
 
+    fn push_partials(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
+        self.chosen.get_or_insert_with(|| super::start(self.spec.plain.clone())).push_partials(partials, next)
+    }
+
     fn held_bytes(&self) -> usize {
         self.chosen.as_ref().map_or(0, |chosen| chosen.held_bytes())
     }
@@ -167,6 +171,11 @@ impl Operation for Numbered {
 
     fn merge(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
         self.others.get_or_insert_with(|| Aggregate::new(self.spec.plain.clone())).merge(partials, next)
+    }
+
+    fn push_partials(&mut self, partials: Batch, next: &mut Downstream) -> Result<()> {
+        self.is_punctuated = false;
+        self.others.get_or_insert_with(|| Aggregate::new(self.spec.plain.clone())).push_partials(partials, next)
     }
 
     /// The numbers, and the rows that wait for theirs, have memory reserved for them.

@@ -1,7 +1,7 @@
 //! Any aggregate over frames that may span many chunks, by merging states, which is exact.
 //!
 //! The edges of one chunk's frames cut all rows into a few stretches. Each gets a state, a whole chunk's being known. A frame is
-//! then a run of those, and is put together from the nodes of a binary tree over them.
+//! then a run of those.
 
 use baton_columns::{Column, Evaluator, Iteration, Selection};
 use baton_functions::Grouping;
@@ -9,7 +9,12 @@ use baton_plan::{AggregateCall, Window, WindowCall, WindowFunction};
 use datafusion_expr::WindowFrameUnits;
 
 use super::Chunks;
-use crate::{Result, aggregate::Call, lane::Downstream, window::frame::Frames};
+use crate::{
+    Result,
+    aggregate::{Call, Cover, StateTree},
+    lane::Downstream,
+    window::frame::Frames,
+};
 
 pub(super) struct Totals<'a> {
     chunks: &'a Chunks<'a>,
@@ -57,26 +62,12 @@ impl<'a> Totals<'a> {
         edges.dedup();
         let place = |edge: &u32| edges.partition_point(|other| other < edge) as u32;
         let (mut runs, mut run_of_row) = (Vec::new(), Vec::new());
-        for run in frames.starts.iter().map(place).zip(frames.ends.iter().map(place)) {
+        for run in frames.starts.iter().zip(&frames.ends).map(|(start, end)| place(start)..place(end)) {
             runs.extend(Some(run).filter(|run| runs.last() != Some(run)));
             run_of_row.push(runs.len() as u32 - 1);
         }
-        let (mut results, mut nodes) = (self.groups(runs.len()), self.stretches(&edges, iteration)?);
-        loop {
-            let mut ends = Vec::new();
-            for ((start, end), run) in runs.iter_mut().zip(0..).filter(|((start, end), _)| start < end) {
-                ends.extend([(*start % 2 == 1).then_some((run, *start)), (*end % 2 == 1).then(|| (run, *end - 1))]);
-                (*start, *end) = (start.div_ceil(2), *end / 2);
-            }
-            merge(&mut results, runs.len(), ends.into_iter().flatten(), &nodes)?;
-            if runs.iter().all(|(start, end)| start >= end) {
-                return Ok(results.into_results()?.take(&Selection::new(run_of_row)));
-            }
-            let count = nodes[0].rows().div_ceil(2);
-            let mut parents = self.groups(count);
-            merge(&mut parents, count, (0..nodes[0].rows() as u32).map(|node| (node / 2, node)), &nodes)?;
-            nodes = parents.into_state()?;
-        }
+        let tree = StateTree::new(&self.call, self.stretches(&edges, iteration)?, self.chunks.spec.kernels)?;
+        Ok(tree.merged(&Cover::new(&runs))?.into_results()?.take(&Selection::new(run_of_row)))
     }
 
     /// The state of the rows from each of the `edges` to the next. Those from the last on, and before the first, count as one.
@@ -96,7 +87,11 @@ impl<'a> Totals<'a> {
                 )?;
             }
         }
-        merge(&mut states, count, whole.into_iter(), &self.states)?;
+        if !whole.is_empty() {
+            let (ids, whole) = whole.into_iter().unzip();
+            let whole = Selection::new(whole);
+            states.merge(&Grouping::Ids(ids), count, &Vec::from_iter(self.states.iter().map(|it| it.take(&whole))))?;
+        }
         states.into_state()
     }
 
@@ -113,14 +108,4 @@ impl<'a> Totals<'a> {
         }
         Ok(values)
     }
-}
-
-/// Adds to some of so many `groups` one of the `states` each.
-fn merge(call: &mut Call, groups: usize, pairs: impl Iterator<Item = (u32, u32)>, states: &[Column]) -> Result<()> {
-    let (ids, rows): (Vec<_>, Vec<_>) = pairs.unzip();
-    if ids.is_empty() {
-        return Ok(());
-    }
-    let rows = Selection::new(rows);
-    call.merge(&Grouping::Ids(ids), groups, &Vec::from_iter(states.iter().map(|column| column.take(&rows))))
 }

@@ -17,7 +17,7 @@ use super::{
     syntax,
 };
 use crate::{
-    query::{argument, call, folded, folded_path, quoted},
+    query::{argument, asof::mark_asof, call, folded, folded_path, quoted},
     sql_error::SqlError,
 };
 
@@ -48,10 +48,16 @@ impl Resolver<'_> {
             let middle = columns.len();
             columns.extend(right);
             let shared = shared_columns(constraint, &columns, middle)?;
+            let is_asof = std::mem::take(&mut join.global);
             match constraint {
+                JoinConstraint::None if is_asof => *constraint = JoinConstraint::On(equalities(&[], &columns)),
+                JoinConstraint::Using(_) if is_asof => *constraint = JoinConstraint::On(as_of_last(&shared, &columns)),
                 JoinConstraint::On(condition) => self.expressions(condition, Scope::new(&columns, outer))?,
                 JoinConstraint::None => {}
                 _ => *constraint = JoinConstraint::On(equalities(&shared, &columns)),
+            }
+            if let (true, JoinConstraint::On(condition)) = (is_asof, constraint) {
+                mark_asof(condition);
             }
             from.joins.push(join);
             match kind {
@@ -131,7 +137,6 @@ fn kind_of(operator: &mut JoinOperator) -> Result<(Kind, &mut JoinConstraint)> {
         FullOuter(on) => Ok((Kind::Full, on)),
         LeftSemi(on) | LeftAnti(on) => Ok((Kind::OnlyLeft, on)),
         RightSemi(on) | RightAnti(on) => Ok((Kind::OnlyRight, on)),
-        AsOf { .. } => Err(SqlError::unsupported("ASOF JOIN").near("asof")),
         _ => Err(SqlError::unsupported("this kind of join").near("join")),
     }
 }
@@ -177,8 +182,18 @@ fn shared_columns(constraint: &JoinConstraint, columns: &[Column], middle: usize
     names.iter().map(shared).collect()
 }
 
+/// In the `USING` of an `ASOF JOIN`, the last column is the time.
+fn as_of_last(shared: &[Shared], columns: &[Column]) -> ast::Expr {
+    let (time, keys) = shared.split_last().expect("a USING has a column");
+    let [left, right] = time.references(columns);
+    binary(equalities(keys, columns), BinaryOperator::And, binary(left, BinaryOperator::GtEq, right))
+}
+
+fn binary(left: ast::Expr, op: BinaryOperator, right: ast::Expr) -> ast::Expr {
+    ast::Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}
+
 fn equalities(shared: &[Shared], columns: &[Column]) -> ast::Expr {
-    let binary = |left, op, right| ast::Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
     match shared {
         [] => ast::Expr::value(ast::Value::Boolean(true)),
         [only] => {
