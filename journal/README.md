@@ -119,6 +119,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [sieve](sieve.md): The special case for `rule_score` that came before it, and was removed.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
 - [range-joins](range-joins.md): A join searches a sorted side by evaluating its own condition, and `ASOF JOIN` is a join on a range.
+- [words-times-and-frames](words-times-and-frames.md): Kernels for splitting texts, moving times and the edges of frames; what `$last` stops.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter, or spills them.
 - [sorting-less](sorting-less.md): Only the range buckets in which a reader can see the order are sorted, and few values are counted.
 - [spilling](spilling.md): Rows at rest spill, and operators do not; the process's real size decides when.

@@ -23,7 +23,7 @@ The floor is a sort of one side, at 20 to 40 ns a row, two binary searches for e
 one gather and one vector evaluation a round. Rows that have ended are dropped once they are half, so one hot key does not make all rounds long.
 
 - **The filter stays where it is.** The join reads the filters that follow it, and only leaves out pairs that they would drop. So no plan of a look-up changes, and the operator decides by the matches that it really finds:
-  it searches from 8 a row, and sorts once it has tried 4 pairs for each right row. The sorted rows stay with the index, so a fixed side is sorted once.
+  it searches from 20 a row, and sorts once it has tried 4 pairs for each right row. The sorted rows stay with the index, so a fixed side is sorted once.
 - **Errors.** What is monotone overflows at an extreme, so each batch is tried against the least and the greatest value. If that fails, or a float is not finite, it makes all pairs as before.
 - **Intervals on the sorted side** are sorted by their starts. The second search is in the greatest end so far, which is exact unless one interval holds others. Then a tree of greatest ends, by eights, skips the short ones.
 - **`EXISTS`** tries one pair for each row, and then four times as many for those that still have none.
@@ -33,11 +33,26 @@ one gather and one vector evaluation a round. Rows that have ended are dropped o
 
 ## What it gains
 
-RESULTS
+`bench/cliffs`, 2 million claims, two workers on three cores of a busy host: processor seconds of a whole run, one run each. "After" is a build without link-time optimization, whose planning alone takes 0.2 s more.
+
+| | before | after | DuckDB, as written |
+| --- | --- | --- | --- |
+| a provider and `BETWEEN`; `abs`; a relative width | over 32 for the first | 0.9; 1.0; 1.2 | over 20 s of wall time for the first |
+| an hour, as a left join; as a difference | | 1.4; 1.5 | |
+| no equality | over 30 | 1.4 | 4.3 |
+| 5,000 bands | 2.7 | 0.7 | 2.6 |
+| overlaps, with a few long intervals; `NOT EXISTS` with two inequalities | | 1.8; 1.5 | |
+| a width in the state, 10 iterations | | 4.2 | |
+| `ASOF JOIN` | refused | 1.7 | 2.8 |
+| a count and a sum of 30 days, 7 billion pairs: as a join; as a window | ; 0.5 | 1.6; 0.6 | ; 2.6 |
+| a count of an hour: as a correlated subquery; as a window | ; 0.8 | 3.6; 0.8 | ; 2.1 |
+
+So the join is still 2.5 times its window, and the subquery 4.5 times, against an aim of 2. The subquery spends over half on finding its distinct outer rows, grouping by them and joining them back.
 
 ## Wrong guesses
 
 - That the search would be most of the time. With timestamps it was the condition: adding an interval went through a calendar, and comparing a duration through a sandbox. [Both are now integers](words-times-and-frames.md).
+- That a search pays from 8 matches a row. With a policy's dozen it took 0.96 s against 0.63, of which 0.2 is the build.
 - That the guess of ten rows for each key could be tripled for safety. That would search a policy's dozen claims in every iteration, at twice the time of preparing their pairs.
 
 ## Left

@@ -58,6 +58,7 @@ pub use column::{
 pub use eval::Kernels;
 pub use eval::failing_row::with_rows;
 pub use evaluator::Evaluator;
+pub use fast::interval_steps;
 pub use hash::{canonical_bits, hash_int, hash_text, shard_of};
 pub use plain::{FUNCTION_TASK, check_wanted, use_sandboxes};
 pub use row_hash::hash_rows;

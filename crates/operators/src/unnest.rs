@@ -1,12 +1,12 @@
 //! Replaces lists by their items.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray, ListArray, NullBufferBuilder},
     datatypes::DataType,
 };
-use baton_columns::{Batch, Column, Selection};
+use baton_columns::{BATCH_ROWS, Batch, Column, Selection};
 use baton_plan::EvalError;
 use baton_sandbox::check_memory;
 
@@ -32,18 +32,42 @@ impl Operation for Unnest {
         for lists in &lists {
             longest.iter_mut().enumerate().for_each(|(row, longest)| *longest = length(lists, row).max(*longest));
         }
+        // A batch of items at a time, so that they are still in the cache for the next operator.
+        let (mut first, mut items) = (0, 0);
+        for row in 0..batch.rows() {
+            if items + longest[row] > BATCH_ROWS && items > 0 {
+                self.give(&batch, &lists, first..row, &longest, next)?;
+                (first, items) = (row, 0);
+            }
+            items += longest[row];
+        }
+        self.give(&batch, &lists, first..batch.rows(), &longest, next)
+    }
+}
+
+impl Unnest {
+    /// Gives the items of these `parents`.
+    fn give(
+        &self,
+        batch: &Batch,
+        lists: &[ListArray],
+        parents: Range<usize>,
+        longest: &[usize],
+        next: &mut Downstream,
+    ) -> Result<()> {
+        let (first, longest) = (parents.start, &longest[parents]);
         let rows: usize = longest.iter().sum();
         // Each list may need positions of its own, and all stay until every later operator is done.
         let check_positions = || check_memory(rows * size_of::<u32>());
         check_positions()?;
         let mut parents = Vec::with_capacity(rows);
         for (row, &count) in longest.iter().enumerate() {
-            parents.extend(std::iter::repeat_n(row as u32, count));
+            parents.extend(std::iter::repeat_n((first + row) as u32, count));
         }
         let mut columns = batch.take(&Selection::new(parents)).columns().to_vec();
-        for (&position, lists) in self.0.iter().zip(&lists) {
+        for (&position, lists) in self.0.iter().zip(lists) {
             check_positions()?;
-            columns[position] = items(lists, &longest, rows);
+            columns[position] = items(&lists.slice(first, longest.len()), longest, rows);
         }
         next.emit(Batch::new(columns, rows))
     }

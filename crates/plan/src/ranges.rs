@@ -12,7 +12,7 @@ use datafusion_expr::Operator::{self, *};
 use crate::{AggregateCall, Aggregation, Expr, ExprKind, Join, JoinKind, Pipe, columns_of, try_inline};
 
 /// Functions that never fall as their first argument rises.
-const RISING: [&str; 7] = ["interval_length", "to_interval", "epoch", "floor", "ceil", "round", "trunc"];
+const RISING: [&str; 4] = ["floor", "ceil", "round", "trunc"];
 
 /// How a join can find its pairs by searching.
 #[derive(Clone, Debug)]

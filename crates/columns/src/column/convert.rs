@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{
     array::{
         Array, ArrayData, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, StringArray,
-        StringViewArray, make_array,
+        StringViewArray, make_array, make_view,
     },
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer},
     compute::cast,
@@ -236,8 +236,28 @@ fn from_dictionary(array: &ArrayRef) -> Column {
 }
 
 fn views(array: &ArrayRef) -> StringViewArray {
+    if let Some(texts) = array.as_string_opt::<i32>() {
+        return views_of_utf8(texts);
+    }
     let views = cast(array, &DataType::Utf8View).expect("any text can be viewed");
     with_nulls(views.as_string_view(), None)
+}
+
+/// Arrow's cast branches on each length. This reads the sixteen bytes at each text's start, and masks them.
+fn views_of_utf8(texts: &StringArray) -> StringViewArray {
+    let (bytes, mut has_long) = (texts.values().as_slice(), false);
+    let view = |ends: &[i32]| {
+        let (start, length) = (ends[0] as usize, (ends[1] - ends[0]) as usize);
+        has_long |= length > 12;
+        match bytes[start..].first_chunk().filter(|_| length <= 12) {
+            Some(&first) => (u128::from_le_bytes(first) & ((1 << (8 * length)) - 1)) << 32 | length as u128,
+            None => make_view(&bytes[start..][..length], 0, start as u32),
+        }
+    };
+    let views = Vec::from_iter(texts.value_offsets().windows(2).map(view));
+    let buffers = Vec::from_iter(has_long.then(|| texts.values().clone()));
+    // SAFETY: each view is of one of the array's texts, which are valid also under a NULL.
+    unsafe { StringViewArray::new_unchecked(views.into(), buffers.into(), None) }
 }
 
 fn with_nulls(text: &StringViewArray, nulls: Option<NullBuffer>) -> StringViewArray {

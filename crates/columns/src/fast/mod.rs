@@ -15,7 +15,9 @@ mod letters;
 pub(crate) mod linear;
 mod operand;
 pub(crate) mod score;
+mod split;
 mod text;
+mod times;
 
 use std::ops::Not;
 
@@ -26,6 +28,7 @@ use arrow::{
 pub(crate) use choose::{choose, logic};
 pub(crate) use combinations::Combinations;
 use datafusion_expr::Operator;
+pub use times::interval_steps;
 
 use crate::{
     Column,
@@ -78,6 +81,7 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
             .and_then(|like| Some(Column::from_bools(simd::not(like.bools()?), like.nulls().cloned())))
             .or_else(|| compare::like(false, x, pattern)),
         (Function::Binary(StringConcat), [x, y]) => text::concat(x, y).filter(|_| data_type == &DataType::Utf8),
+        (Function::Binary(operator), [x, y]) if data_type.is_temporal() => times::moved(*operator, x, y, data_type),
         (Function::Binary(operator), [x, y]) if is_float => floats::binary(*operator, x, y),
         (Function::Binary(operator), [x, y]) if data_type.is_decimal() => decimals::binary(*operator, x, y, data_type),
         (Function::Binary(operator @ (Divide | Modulo)), [x, y]) => divide::apply(*operator, x, y, data_type),

@@ -11,6 +11,7 @@ mod random;
 mod rules;
 mod semantics;
 mod storage;
+mod times;
 
 /// The seeds of a random test. `BATON_TEST_PERCENT` asks for more of them, or for fewer, as `scripts/memcheck` does.
 fn seeds(usual: u64) -> std::ops::Range<u64> {

@@ -39,6 +39,9 @@ use crate::{
 /// A guess at one column of one key, with its slots in a hash table that is being doubled.
 const KEY_BYTES: usize = 64;
 
+/// If it has taken so many rows to make each group, most rows go to a few, as words do. Those stay in the cache.
+const SKEWED_ROWS_PER_GROUP: usize = 8;
+
 /// A streaming aggregate lets punctuations go by until it has so many groups, which are worth a batch.
 const STREAMED_GROUPS: usize = BATCH_ROWS / 8;
 
@@ -157,6 +160,7 @@ impl Aggregate {
     /// Flushes or partitions its groups if they have become many, where their number is known.
     fn adapt(&mut self, groups: Option<usize>, next: &mut Downstream) -> Result<()> {
         let Some(groups) = groups else { return Ok(()) };
+        self.is_scattered &= self.rows < SKEWED_ROWS_PER_GROUP * groups;
         if let Some(passing_rows) = self.spec.verdict(groups, self.rows, self.held_bytes()) {
             self.flush(next)?;
             (self.passing_rows, self.is_whole_lane) = (passing_rows, false);

@@ -17,7 +17,7 @@ use super::{
 use crate::{Result, keys::Id, lane::Downstream};
 
 /// With fewer matches for a row, to try them all is as quick.
-const LEAST_MATCHES: usize = 8;
+const LEAST_MATCHES: usize = 20;
 /// One end of a range is first looked for so near the other.
 const LIKELY_ROWS: u32 = 32;
 

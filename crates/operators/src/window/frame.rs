@@ -6,9 +6,9 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, make_comparator},
     buffer::BooleanBuffer,
     compute::{SortOptions, cast},
-    datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, i256},
+    datatypes::{DataType, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNanoType, i256},
 };
-use baton_columns::{Column, Ints, Kernels, simd};
+use baton_columns::{Column, Ints, Kernels, interval_steps, simd};
 use baton_functions::{decimal_scale, ordering::canonical};
 use baton_plan::EvalError;
 use baton_types::shifted_instants;
@@ -16,6 +16,9 @@ use datafusion_common::ScalarValue;
 use datafusion_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 
 use super::layout::{Layout, look_up, zip};
+
+/// So many edges are found together.
+const BLOCK_ROWS: usize = 16;
 
 /// The one `ORDER BY` value that a `RANGE` frame with an offset measures, in the window's order.
 pub(super) struct RangeKey {
@@ -134,8 +137,8 @@ pub(super) fn measured(
     Ok(search(layout, side, make_comparator(&canonical(&values), &canonical(&targets), key.options)?))
 }
 
-/// The same for integers without NULLs. The partitions are laid far enough apart along one line, so that all edges are
-/// found in one merge, whose steps need no branch.
+/// The same for integers without NULLs. The partitions are laid far enough apart along one line, so that all edges are found
+/// in one merge. It takes a few rows at once, whose edges are counts of the places that come before them.
 fn merged(key: &RangeKey, offset: &ArrayRef, is_ahead: bool, side: Side, layout: &Layout) -> Option<Vec<u32>> {
     let (values, offset) = whole_numbers(key, offset).filter(|_| key.values.null_count() == 0)?;
     let stride = values.max().checked_sub(values.min())?.checked_add(offset.checked_abs()?)?.checked_add(1)?;
@@ -143,14 +146,27 @@ fn merged(key: &RangeKey, offset: &ArrayRef, is_ahead: bool, side: Side, layout:
     let (flip, first) = if key.options.descending { (-1, !values.max()) } else { (0, values.min()) };
     let bases = simd::map(layout.partitions.numbers(), move |number| i64::from(number) * stride);
     let mut places = zip(&values.to_buffer::<i64>(), &bases, move |value, base| (value ^ flip) - first + base);
-    places.push(i64::MAX);
-    let reach = if is_ahead { offset } else { -offset } + side as i64;
-    let (mut edges, mut row, mut edge) = (vec![0; bases.len()], 0, 0);
-    while row < edges.len() {
-        let is_before = places[edge] < places[row] + reach;
-        edges[row] = edge as u32;
-        (row, edge) = (row + usize::from(!is_before), edge + usize::from(is_before));
-    }
+    let (rows, reach) = (places.len(), if is_ahead { offset } else { -offset } + side as i64);
+    // The last block is filled up with the last row.
+    places.resize(rows.next_multiple_of(BLOCK_ROWS), places[rows - 1]);
+    let mut edges = Vec::with_capacity(places.len());
+    simd::vectorised(
+        #[inline(always)]
+        |_| {
+            let mut first = 0;
+            for block in places.as_chunks::<BLOCK_ROWS>().0 {
+                let (targets, mut counts) = (block.map(|place| place + reach), [first as i64; BLOCK_ROWS]);
+                // If the compiler knew that the last lane always counts, it would take the vector apart.
+                let last = std::hint::black_box(targets[BLOCK_ROWS - 1]);
+                for &place in places[first..rows].iter().take_while(|&&place| place < last) {
+                    counts.iter_mut().zip(&targets).for_each(|(count, &target)| *count += i64::from(place < target));
+                }
+                first = counts[BLOCK_ROWS - 1] as usize;
+                edges.extend(counts.map(|count| count as u32));
+            }
+        },
+    );
+    edges.truncate(rows);
     Some(edges)
 }
 
@@ -187,12 +203,16 @@ fn whole_places(key: &RangeKey, offset: &ArrayRef) -> Option<(Vec<i128>, i128)> 
     Some((ints.to_buffer::<i64>().iter().enumerate().map(place).collect(), offset.into()))
 }
 
-/// The key's values and the offset, if they are integers and the fast kernels may be used.
+/// The key's values and the offset, if they are integers or count days or ticks, and the fast kernels may be used.
 fn whole_numbers(key: &RangeKey, offset: &ArrayRef) -> Option<(Ints, i64)> {
-    let are_whole =
-        key.kernels == Kernels::Fast && key.values.data_type().is_integer() && offset.data_type().is_integer();
-    let ints = |array| are_whole.then(|| Column::from_arrow(array).ints().cloned()).flatten();
-    Some((ints(&key.values)?, ints(offset)?.get(0)))
+    let ints = |array| Column::from_arrow(array).ints().cloned();
+    let offset = match offset.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        _ if key.kernels == Kernels::Plain => None,
+        Some(interval) => interval_steps(key.values.data_type(), interval.value(0)),
+        None if key.values.data_type().is_integer() && offset.data_type().is_integer() => Some(ints(offset)?.get(0)),
+        None => None,
+    };
+    offset.and_then(|offset| Some((ints(&key.values)?, offset)))
 }
 
 /// The values, and the values plus or minus `offset`, in a type in which that cannot overflow.

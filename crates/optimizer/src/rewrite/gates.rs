@@ -1,12 +1,13 @@
 //! Skips the steps whose rows no reader wants in this iteration.
 //!
 //! A final report is often written `SELECT ... FROM ranked WHERE $last`. Such a condition, which reads no column, is
-//! a **gate**. A node whose readers all have one gate is behind it too, so the gate is tested where rows enter the
+//! a **gate**. A node whose readers all have gates is behind those too, so the gate is tested where rows enter the
 //! first of those nodes, and all of them stay empty while it is shut.
 
-use baton_plan::{Expr, Graph, JoinKind, Node, NodeId, Relation, columns_of};
+use baton_plan::{Expr, ExprKind, Fallibility, Graph, JoinKind, Node, NodeId, Relation, columns_of};
+use datafusion_expr::Operator;
 
-use super::{rebuild, scopes::varying_nodes};
+use super::{builder::binary, rebuild, scopes::varying_nodes};
 
 /// Tests each gate as early as it can be.
 pub(crate) fn close_gates_early(graph: Graph) -> Graph {
@@ -40,36 +41,83 @@ pub(crate) fn close_gates_early(graph: Graph) -> Graph {
 
 /// For each node that is computed in every iteration, the gate that it is behind.
 fn gates(graph: &Graph) -> Vec<Option<Expr>> {
-    let varies = varying_nodes(graph);
+    let (varies, errors) = (varying_nodes(graph), Fallibility::of(&graph.nodes));
+    let emptied = emptying_gates(graph, &errors);
     // The outer `None` is for a node whose readers are still to come.
-    let mut gates: Vec<Option<Option<&Expr>>> = vec![None; graph.nodes.len()];
+    let mut gates: Vec<Option<Option<Expr>>> = vec![None; graph.nodes.len()];
     graph.roots().into_iter().for_each(|root| gates[root] = Some(None));
     for (id, node) in graph.nodes.iter().enumerate().rev() {
         if !varies[id] || node.relation.inputs().is_empty() {
             gates[id] = Some(None);
         }
-        let gate = gates[id].flatten().or_else(|| own_gate(node));
+        let gate = gates[id].clone().flatten().or_else(|| own_gate(node));
         // A join that has the gate in its own condition must not make its pairs either.
         if matches!(node.relation, Relation::Join(..)) {
-            gates[id] = Some(gate);
+            gates[id] = Some(gate.clone());
         }
-        for input in node.relation.inputs() {
-            gates[input] = Some(gate.filter(|_| gates[input].is_none_or(|others| others == gate)));
+        for (side, input) in node.relation.inputs().into_iter().enumerate() {
+            // One side of a join is of no use while the other has no rows.
+            let other = deciding_sides(node, &errors)[usize::from(side == 0)];
+            let gate = gate.clone().or_else(|| emptied[other?].clone());
+            gates[input] = Some(match gates[input].take() {
+                None => gate,
+                Some(others) => others.zip(gate).and_then(either),
+            });
         }
     }
-    gates.into_iter().map(|gate| gate.flatten().cloned()).collect()
+    gates.into_iter().map(Option::flatten).collect()
 }
 
-fn own_gate(node: &Node) -> Option<&Expr> {
-    let condition = match &node.relation {
-        Relation::Filter(_, condition) => condition,
-        Relation::Join(_, _, join) if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) => {
-            join.condition.as_ref()?
+/// For each node, a gate below it that leaves it no row while it is shut.
+fn emptying_gates(graph: &Graph, errors: &[Fallibility]) -> Vec<Option<Expr>> {
+    let mut gates: Vec<Option<Expr>> = Vec::new();
+    for node in &graph.nodes {
+        let below = match &node.relation {
+            Relation::Filter(input, _) | Relation::Project(input, _) | Relation::Unnest(input, _) => {
+                gates[*input].clone()
+            }
+            _ => deciding_sides(node, errors).into_iter().find_map(|side| gates[side?].clone()),
+        };
+        gates.push(own_gate(node).filter(|_| matches!(node.relation, Relation::Filter(..))).or(below));
+    }
+    gates
+}
+
+/// Each input of a join without whose rows it has none. A row with an error for a key comes out without a match.
+fn deciding_sides(node: &Node, errors: &[Fallibility]) -> [Option<NodeId>; 2] {
+    match &node.relation {
+        Relation::Join(left, right, join) if Fallibility::has_sound_keys(errors, [*left, *right], join) => {
+            [(!join.kind.keeps_right_rows()).then_some(*left), (join.kind == JoinKind::Inner).then_some(*right)]
         }
-        _ => return None,
-    };
-    let is_gate = |part: &&Expr| part.depends_on_version() && columns_of([*part]).is_empty() && !part.can_fail();
-    condition.conjuncts().into_iter().find(is_gate)
+        _ => [None; 2],
+    }
+}
+
+fn own_gate(node: &Node) -> Option<Expr> {
+    match &node.relation {
+        Relation::Filter(_, condition) => gate_of(condition),
+        Relation::Join(_, _, join) if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) => {
+            gate_of(join.condition.as_ref()?)
+        }
+        _ => None,
+    }
+}
+
+/// One that is open whenever the condition is true.
+fn gate_of(condition: &Expr) -> Option<Expr> {
+    let is_gate = |part: &Expr| part.depends_on_version() && columns_of([part]).is_empty() && !part.can_fail();
+    condition.conjuncts().into_iter().find_map(|part| match &part.kind {
+        _ if is_gate(part) => Some(part.clone()),
+        ExprKind::Binary(Operator::Or, one, other) => either((gate_of(one)?, gate_of(other)?)),
+        _ => None,
+    })
+}
+
+/// One that is open when either is, unless that gets long.
+fn either((one, other): (Expr, Expr)) -> Option<Expr> {
+    const MOST_EFFORT: usize = 64;
+    let gate = if one == other { one } else { binary(Operator::Or, &one, &other) };
+    (gate.effort() <= MOST_EFFORT).then_some(gate)
 }
 
 fn add_gate(graph: &mut Graph, owner: &Node, input: NodeId, gate: &Expr) -> NodeId {

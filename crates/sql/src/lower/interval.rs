@@ -6,16 +6,19 @@ use std::sync::Arc;
 
 use arrow::{
     array::AsArray,
-    datatypes::{DataType, Decimal128Type, IntervalMonthDayNanoType, IntervalUnit},
+    datatypes::{DataType, Decimal128Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit},
     temporal_conversions::NANOSECONDS_IN_DAY,
 };
 use baton_plan::{Expr, ExprKind};
-use datafusion_common::Result;
+use datafusion_common::{Result, ScalarValue};
 use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
 
 use super::operation::repeatable;
 use crate::{
-    algebra::expr::{case, cast, is_null, null, test},
+    algebra::{
+        expr::{case, cast, is_null, null, test},
+        instants::nanoseconds,
+    },
     sql_error::SqlError,
 };
 
@@ -29,6 +32,15 @@ pub(super) fn comparable(value: Expr) -> Expr {
         return value;
     }
     let interval = cast(value, &DataType::Interval(IntervalUnit::MonthDayNano));
+    match &interval.kind {
+        ExprKind::Literal(ScalarValue::IntervalMonthDayNano(known)) => {
+            return Expr::literal(ScalarValue::Decimal128(known.map(length), 38, 0));
+        }
+        ExprKind::Function(function, durations) if function.name() == "to_interval" => {
+            return nanoseconds(durations[0].clone());
+        }
+        _ => {}
+    }
     let function = Length(Signature::any(1, Volatility::Immutable));
     Expr { kind: ExprKind::Function(Arc::new(function.into()), vec![interval]), data_type: LENGTH }
 }
@@ -52,6 +64,11 @@ pub(super) fn extreme(operator: Operator, intervals: Vec<Expr>, data_type: &Data
     })
 }
 
+fn length(interval: IntervalMonthDayNano) -> i128 {
+    let days = i128::from(interval.months) * DAYS_IN_A_MONTH + i128::from(interval.days);
+    days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds)
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Length(Signature);
 
@@ -70,10 +87,7 @@ impl ScalarUDFImpl for Length {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let intervals = call.args[0].to_array(call.number_rows)?;
-        let lengths = intervals.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Decimal128Type>(|interval| {
-            let days = i128::from(interval.months) * DAYS_IN_A_MONTH + i128::from(interval.days);
-            days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds)
-        });
+        let lengths = intervals.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Decimal128Type>(length);
         Ok(ColumnarValue::Array(Arc::new(lengths.with_data_type(LENGTH))))
     }
 }
