@@ -38,7 +38,19 @@ The first version was no quicker. The loop ends by the last lane's target, so th
 `$last` stopped the work below a filter, but not below a join's own condition, where `FROM a JOIN b, s WHERE $last AND ...` puts it. Nor did it stop a subquery, which is joined above the filter.
 A gate now also comes from a join's condition, from the other side of a join, from each arm of an `OR`, and from readers with different gates.
 
-GATES
+Busy milliseconds of a loop of 20 iterations over 2 million claims, one run each on a shared machine:
+
+| Where the gate stands | Before | After |
+|---|---|---|
+| In a join's condition (three wordings) | 383, 390, 256 | 73, 91, 68 |
+| Beside a scalar subquery | 165 | 40 |
+| Beside `IN` | 270 | 65 |
+| Beside a correlated subquery | 270 | 81 |
+| In each arm of an `OR` | 344 | 70 |
+| In readers with different gates | 108 | 61 |
+| Wordings that were gated already | 55 to 70 | 74 to 127 |
+
+The later runs were of a development build. Whether that, or noise, explains the last row was not tested.
 
 ## A large self-join
 
