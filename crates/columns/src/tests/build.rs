@@ -40,7 +40,9 @@ pub fn case(arms: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
 }
 
 pub fn call(name: &str, arguments: Vec<Expr>, data_type: &DataType) -> Expr {
-    let function = datafusion_functions::all_default_functions().into_iter().find(|function| function.name() == name);
+    let all =
+        [datafusion_functions::all_default_functions(), datafusion_functions_nested::all_default_nested_functions()];
+    let function = all.into_iter().flatten().find(|function| function.name() == name);
     typed(ExprKind::Function(function.unwrap(), arguments), data_type)
 }
 

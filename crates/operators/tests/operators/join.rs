@@ -27,7 +27,12 @@ fn binary(left: Expr, operator: Binary, right: Expr, data_type: DataType) -> Exp
 }
 
 fn chain(random: &mut StdRng, left: &Table, right: &Table, join: Join) -> Chain {
-    let types = [&left.types[..], &right.types].concat();
+    let added = match join.kind {
+        JoinKind::Semi | JoinKind::Anti => &[],
+        JoinKind::Mark => &[DataType::Boolean][..],
+        _ => &right.types,
+    };
+    let types = [&left.types[..], added].concat();
     Chain { types, lookups: vec![right.part(random)], ..Chain::new(vec![Operator::Join(0, join)]) }
 }
 
