@@ -1,4 +1,4 @@
-"""Random joins on ranges, in many wordings. Keys repeat often enough for a join to search, and values tie and are NULL."""
+"""Random joins on ranges, in many wordings. Keys repeat enough for a join to search, and values tie and are NULL."""
 
 import random
 
@@ -76,7 +76,8 @@ def query(rng: random.Random) -> str:
     by_state = key + condition(rng, "w.width")
     pairs = "SELECT a.id AS own, count(*) AS pairs, sum(b.id) AS others FROM"
     if rng.random() < 0.4:
-        pairs = "SELECT a.id AS own, count(b.n) AS pairs, avg(b.until) AS mean, min(b.d) AS first, sum(b.n / 4e0) AS v FROM"
+        totals = "count(b.n) AS pairs, avg(b.until) AS mean, min(b.d) AS first, sum(b.n / 4e0) AS v"
+        pairs = f"SELECT a.id AS own, {totals} FROM"
     kind = rng.choice(["", "", "LEFT ", "LEFT ", "RIGHT ", "FULL "])
     return rng.choice(
         [
