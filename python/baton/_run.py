@@ -85,6 +85,8 @@ class Run:
                 warnings.warn(f"a trigger kept {it.rows_not_taken} rows out of the table {it.table}", stacklevel=2)
             if it.values_adjusted:
                 cause = "PostgreSQL holds no nanoseconds and no U+0000"
+                if it.connection.startswith("delta."):
+                    cause = "Delta holds no nanoseconds"
                 warnings.warn(
                     f"{it.values_adjusted} values in the table {it.table} were adjusted: {cause}", stacklevel=2
                 )
