@@ -43,3 +43,21 @@ So moving rows alone does not do as well, and work has to move within a version.
 
 One host shows that exchanges by machine send a fifth of the bytes, at the same processor time. Only a network can say what that is worth. And a standby has met only processes on one host, where a newcomer takes its cores from the loop.
 So on the same size of fleet: what does a steady iteration of `rings` take with and without that rule, and what does a restart every 8 s cost, in turns with b5b3acb8?
+
+The fleet had 128 workers of one thread, 3.2 billion claims, and commit c1e549df. Its hosts took 5 to 36% while b5b3acb8 ran. Each figure is **one run**, in seconds, and the builds ran one after the other: new, old, new.
+A restart is SIGTERM to one machine every 8 s, with SIGKILL 7 s later. Each build gave one digest for a workflow, and the same as the other but for `logistic`, whose constants are now exact.
+
+| | b5b3acb8 | new | new, without exchanges by machine |
+| --- | --- | --- | --- |
+| an iteration of `rings` | 1.25 | 0.72; 0.80 | 1.45 |
+| an iteration of `logistic` | 0.238; 0.226 | 0.217; 0.223 | |
+| `calibrate`: cold; warm | 15.8; 6.3 | 16.8; 6.5 | |
+| 150 iterations of `logistic`: calm; with restarts | 37.8; 50.2 | 36.1; **55.0** | |
+| the longest pause between its saves, with restarts | 3.5 | **11.7** | |
+| 40 iterations of `rings`: calm; with eight restarts | about 67; 11 versions in 100 s | 45.1; 90.0 | |
+
+- **Exchanges by machine halve an iteration of `rings`,** though one host showed no gain in processor time.
+- **The standby saves `rings`, and made `logistic` worse.** A machine's rows took 5.5 s to copy when they arrived at all, of the 7 s that it had. The log has two epochs that ended by a kill during the copy, and one with only 96 workers.
+  So the loop paid for the copy and for the loss. To read the rows from their source, on all workers, took b5b3acb8 about 3 s. A standby must choose the quicker of the two, and keep what it has copied. This fleet's network is tunnels, and its source synthetic, which both favour reading.
+- **Moving rows off slow workers gained nothing.** The calm `logistic` had five epochs, and the same pace as with one. The first record predicted little more.
+- **`logistic` and `calibrate` are no faster on a fleet.** They wait for their slowest core, as before.
