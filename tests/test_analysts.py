@@ -49,7 +49,11 @@ USUAL = {"iterations": 2, "key": "claim_id // 100", "next": "SELECT k + 1 FROM k
 TOO_LARGE = {
     "sink": {"out": "SELECT a, b FROM pairs"},
     "groups": {"out": "SELECT count(*) AS a FROM (SELECT a * 1000000 + b FROM pairs GROUP BY 1)"},
-    "window": {"out": "SELECT max(n) AS a FROM (SELECT sum(b) OVER (ORDER BY a + b) AS n FROM pairs)"},
+    # Other windows spill.
+    "window": {
+        "out": "SELECT max(n) AS a FROM "
+        "(SELECT count(DISTINCT b) OVER (ORDER BY a + b ROWS 999 PRECEDING) AS n FROM pairs)"
+    },
     "state": {"next": "SELECT a + b FROM pairs"},
 }
 

@@ -9,7 +9,7 @@ carried tables at 699 and 763.
 
 **Fix.** Each batch is checked with its size before it is read (`runtime/memory/spill_buffer.rs`). The four peaked at 603 to 628 MiB.
 
-**Test.** `tests/hostile/cases/memory/join_of_spilled_long_texts.yaml`.
+**Test.** `join_of_spilled_long_texts.yaml` and `groups_of_spilled_long_texts.yaml`, in `tests/hostile/cases/memory`. Only the second still falls back.
 
 **Cost.** One check for each batch that is read back. Not measured.
 

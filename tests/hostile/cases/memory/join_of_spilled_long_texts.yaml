@@ -1,4 +1,4 @@
-# Both sides go to disk, and a shard of either is far too large to load again, until the run has many more shards.
+# Both sides go to disk, and a shard of either is far too large to load again, so it is joined in blocks.
 name: join_of_spilled_long_texts
 inputs: {claims: claims/}
 loop: {iterations: 1}
@@ -12,5 +12,5 @@ sinks:
 root: synthetic:claims=1000000
 outcome: finished
 expect: {sinks/o: [[1, 498947]]}
-falls_back: true
+falls_back: false
 most_mib: 900
