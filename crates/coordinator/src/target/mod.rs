@@ -124,6 +124,8 @@ struct Setbacks {
     not_before: Instant,
     /// The run's, with those who were to blame.
     blocklist: Blocklist,
+    /// Whether one has shown that the workers with another plan have more machines, and so should take the run over.
+    is_outnumbered: bool,
 }
 
 impl Steering<'_> {
@@ -132,7 +134,8 @@ impl Steering<'_> {
         let (lease, start, began) = (self.setting.lease, &self.executor.start, Instant::now());
         let (fleet, workers) = (&lease.service.fleet, start.worker_group.len());
         let (mut pace, mut watch) = (Pace::default(), shortage::Watch::new(&start.worker_group));
-        let mut setbacks = Setbacks { count: 0, not_before: began, blocklist: self.setting.blocklist.clone() };
+        let blocklist = self.setting.blocklist.clone();
+        let mut setbacks = Setbacks { count: 0, not_before: began, blocklist, is_outnumbered: false };
         let (mut prepared_at, mut asked_at, mut uneven_since, mut leavers_seen) = (None, began, None, 0);
         let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
         let short_notice = self.course.0.lock().short_notice.filter(|_| lease.record().fruitless_epochs() > 1);
@@ -216,6 +219,7 @@ impl Steering<'_> {
                 (Step::Stay, _) => continue,
                 (Step::StandBy, Some(candidate)) => match self.stand_by(&candidate, &situation, &mut setbacks).await {
                     Some(standby) => Some(standby),
+                    None if setbacks.is_outnumbered => None,
                     None => {
                         leavers_seen = 0;
                         continue;
@@ -290,9 +294,11 @@ impl Steering<'_> {
             Err((reporter, cause)) => {
                 let reporter = reporter.min(workers - 1);
                 tracing::warn!(run, reporter = start.worker_group[reporter].name, ?cause, "the standby is given up");
-                use RetryableFailure::{CannotSpill, FetchTooLarge, NoRoom};
+                use RetryableFailure::{CannotSpill, FetchTooLarge, NoRoom, OtherPlan};
                 self.course.0.lock().has_lacked_room |= matches!(cause, NoRoom(_) | CannotSpill(_) | FetchTooLarge);
                 setbacks.blocklist.note(fleet, &start.worker_group, reporter, &cause);
+                setbacks.is_outnumbered = matches!(cause, OtherPlan)
+                    && !setbacks.blocklist.other_plans.outnumbering(&fleet.known(), &present.worker_group).is_empty();
                 setbacks.not_before = Instant::now() + ASKING_GAP * (1 << setbacks.count.min(MOST_DOUBLINGS));
                 setbacks.count += 1;
                 None

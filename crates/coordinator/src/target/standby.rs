@@ -88,7 +88,12 @@ pub(super) async fn prepare<'a>(
     let heartbeats = start::heartbeats(setting.lease, (&start.worker_group, fence), || has_joined.load(Relaxed));
     tokio::select! {
         biased;
-        failure = desk.failure.wait(Option::take) => Err(failure),
+        failure = desk.failure.wait(Option::take) => {
+            if let (RetryableFailure::OtherPlan, Some(executor)) = (&failure.1, service.executors.get(fence)) {
+                setting.blocklist.other_plans.find(fleet, &executor).await;
+            }
+            Err(failure)
+        }
         failure = heartbeats => Err((start.coordinator, failure)),
         keepers = work => Ok((standby, keepers?)),
     }
