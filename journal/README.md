@@ -204,3 +204,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
+- [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.

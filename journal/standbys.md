@@ -65,3 +65,8 @@ A switch that a standby has prepared reads nothing, and its epoch is in the loop
 - A recovery still waits 0.6 s while a newcomer copies replicated tables, if more than a quarter of the workers are missing or memory is short. Workers that came by a standby lack those that only the work before the loop needs.
 - A lost shard still makes every worker scan again. Carried tables are restored at each switch. Cached columns do not outlive a build.
 - A starved machine keeps a smaller share, and is not left out, so every exchange still waits for its next waking moment.
+
+## A run that waits for a batch
+
+The policy took the time since an epoch was prepared for the length of its first iteration. A stream that waited for a batch therefore seemed to have long iterations, and took a crashing machine back twice where `test_flapping.py` allows it no epoch.
+An epoch that has completed no version and lacks its batch now has no pace, unless a worker leaves.

@@ -58,6 +58,6 @@ A restart is SIGTERM to one machine every 8 s, with SIGKILL 7 s later. Each buil
 
 - **Exchanges by machine halve an iteration of `rings`,** though one host showed no gain in processor time.
 - **The standby saves `rings`, and made `logistic` worse.** A machine's rows took 5.5 s to copy when they arrived at all, of the 7 s that it had. The log has two epochs that ended by a kill during the copy, and one with only 96 workers.
-  So the loop paid for the copy and for the loss. To read the rows from their source, on all workers, took b5b3acb8 about 3 s. A standby must choose the quicker of the two, and keep what it has copied. This fleet's network is tunnels, and its source synthetic, which both favour reading.
+  So the loop paid for the copy and for the loss. b5b3acb8 reads the rows from their source, on all workers, and paused for 3.5 s at most. A standby must choose the quicker of the two, and keep what it has copied. This fleet's network is tunnels, and its source synthetic, which both favour reading.
 - **Moving rows off slow workers gained nothing.** The calm `logistic` had five epochs, and the same pace as with one. The first record predicted little more.
 - **`logistic` and `calibrate` are no faster on a fleet.** They wait for their slowest core, as before.
