@@ -205,3 +205,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
+- [whole-runs](whole-runs.md): Vector programs and tables in place take unseen loops to 0.81 of b5b3acb8's processor time, for an aim of 0.45.
