@@ -16,6 +16,8 @@ use crate::analysis::{Estimate, Fallibility, estimate_unscoped, pair_readers};
 
 /// Each move makes some join's range narrower, and is found by a pass over the whole graph.
 const MOST_MOVES: usize = 16;
+/// Every join looks down so far, or a long chain of them would take quadratic time.
+const LONGEST_PATH: usize = 32;
 /// In nanoseconds: making and keeping a pair; testing it in an iteration; one row's search.
 const PREPARED_PAIR: f64 = 25.0;
 const TESTED_PAIR: f64 = 0.5;
@@ -123,7 +125,10 @@ impl Finder<'_> {
         let (nodes, mut path) = (&self.graph.nodes, Vec::new());
         let mut values = Vec::from_iter(columns.iter().map(|column| self.graph.column(input, *column)));
         // The last iteration evaluates the steps, but no feedback.
-        while self.readers[input] == 1 && (nodes[input].is_feedback || !nodes[mover].is_feedback) {
+        while path.len() < LONGEST_PATH
+            && self.readers[input] == 1
+            && (nodes[input].is_feedback || !nodes[mover].is_feedback)
+        {
             let Some(descent) = descend(self.graph, input, &values, |made| !made.depends_on_version()) else {
                 return Some((path, input, values));
             };
