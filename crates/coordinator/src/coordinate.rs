@@ -239,6 +239,7 @@ pub(crate) async fn coordinate(
         };
         if matches!(cause, RetryableFailure::NoRoom(_)) {
             crowd.note(&lease, &worker_group[reporter]).await;
+            service.executors.wait_for_memory().await;
         }
         let comparing = fallback::try_plainer_plan(&lease, &submission, worker_group, cause);
         let Ok(cause) = lease.renewed_during(comparing).await else {

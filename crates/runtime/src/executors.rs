@@ -29,6 +29,8 @@ use crate::{
     neighbours::Neighbours,
 };
 
+/// A stopped epoch's jobs have ended by then, and what is left is other runs'.
+const MEMORY_PATIENCE: Duration = Duration::from_millis(500);
 /// Work for a run that has not begun is given up after this, as no `cancel` reaches it.
 const FORECAST_TIME: Duration = Duration::from_secs(2);
 /// An epoch that follows another is expected to reach its workers within this time.
@@ -148,6 +150,14 @@ impl Executors {
     /// If the run is suspected of a crash, waits until no other suspect is at work on this worker.
     pub async fn isolate(&self, crash_scope: &CrashScope) -> Option<Permit> {
         self.isolation.admit(&*self.host.runtime, crash_scope).await
+    }
+
+    /// Waits briefly for the memory of an epoch that has lacked room. The next one reads its checkpoint before any check could refuse that.
+    pub async fn wait_for_memory(&self) {
+        let due = Instant::now() + MEMORY_PATIENCE;
+        while self.memory.stays_over() && Instant::now() < due {
+            tokio::time::sleep(MEMORY_PATIENCE / 50).await;
+        }
     }
 
     /// The merged reading of those workers that have one and answer.

@@ -119,7 +119,15 @@ impl Memory {
         }
     }
 
-    /// Likewise, before a run is stopped. It trusts no count, so it also drops what seems too small to be worth it.
+    /// Gives freed memory back to the system. Gives whether the process is still over the line.
+    pub(crate) fn stays_over(&self) -> bool {
+        self.pressure.is_over(0) && {
+            baton_host::in_place(usize::MAX, || self.pressure.trim());
+            self.pressure.is_over(0)
+        }
+    }
+
+    /// Makes room too, before a run is stopped. It trusts no count, so it also drops what seems too small to be worth it.
     pub(super) fn shed(&self, wanted_bytes: u64) {
         self.left_rules.lock().take();
         self.pressure.trim();
