@@ -18,3 +18,6 @@ paused, and the second at 996 and finishes. Messages and files have the same byt
 
 **What is left of K33.** A message is received before anything can refuse it, so a worker with a far smaller budget than its
 coordinator's can pass it by twice a state. [One allocation between two checks](../counting-memory.md#what-is-left) cannot be refused either.
+
+**It came back by another way.** Once the run got as far as saving version 1, which it did in 7 of 16 tries, the coordinator peaked at 378 to 409 MiB. A sample every 2 ms put that peak at the start of the next epoch,
+which read its checkpoint while the last one's memory was still resident. The first guess was the program's own pages, which were only 40 MiB of it. After a lack of room the coordinator now waits up to 0.5 s until it is below its line.
