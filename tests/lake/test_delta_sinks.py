@@ -4,6 +4,7 @@ import datetime
 import decimal
 import json
 import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -213,16 +214,21 @@ def test_beside_other_writers_a_compaction_a_vacuum_and_a_cleanup_of_the_log(run
     runs.batch(1, {"id": [1]})
     ids = [runs.submit(to_table("SELECT id FROM days", path, 5, inputs={"days": "days/{iteration}/"})) for _ in "ab"]
 
+    # Each commit of `deltalake` cleans the log at once, which its own readers do not survive. Only Baton's have to.
+    other_writer = threading.Lock()
+
     def append():
         for _ in range(4):
-            write_deltalake(path, pa.table(ADDED | {"id": [0]}), mode="append")
+            with other_writer:
+                write_deltalake(path, pa.table(ADDED | {"id": [0]}), mode="append")
 
     for version in range(1, 6):
         with ThreadPoolExecutor() as pool:
             appending = pool.submit(append)
             if version > 1:
                 runs.batch(version, {"id": [version]})
-            DeltaTable(path).optimize.compact()
+            with other_writer:
+                DeltaTable(path).optimize.compact()
             appending.result()
         wait_for(
             "the version", lambda version=version: all(delivery(runs.cluster, it)["version"] == version for it in ids)
