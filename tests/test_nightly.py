@@ -110,15 +110,18 @@ def test_a_value_is_one_segment_and_no_glob(value, runs):
 
 
 def test_a_fork_pins_a_changed_path_anew_and_keeps_the_others(runs):
-    assert runs.column(run := runs.submit(DAILY), "x") == [3] * 3
-    assert runs.column(runs.submit(DAILY, "--set", "day=b"), "x") == [30] * 3
+    runs.put("rates/part.parquet", {"rate": [1]})
+    daily = DAILY | {"inputs": DAILY["inputs"] | {"rates": "rates/"}}
+    assert runs.column(run := runs.submit(daily), "x") == [3] * 3
+    assert runs.column(runs.submit(daily, "--set", "day=b"), "x") == [30] * 3
     assert "claims/dt=a/" in runs.cluster.command("show", run).stdout
-    runs.put("claims/dt=a/part.parquet", {"x": [5]})
-    runs.put("rates.parquet", {"rate": [7]})
+    # Only a new pin has these. A file that was overwritten would fail a fork whose workers have not cached it.
+    runs.put("claims/dt=a/later.parquet", {"x": [5]})
+    runs.put("rates/later.parquet", {"rate": [7]})
     assert runs.column(runs.fork(run, 1, "--set", "factor=2"), "x") == [6, 6]
     assert runs.column(moved := runs.fork(run, 1, "--set", "day=b"), "x") == [30, 30]
     assert runs.column(runs.fork(moved, 2), "x") == [30]
-    assert runs.column(runs.fork(moved, 2, "--set", "day=a"), "x") == [5]
+    assert runs.column(runs.fork(moved, 2, "--set", "day=a"), "x") == [8]
     assert "dt=c" in runs.refusal("fork", run, "--at", 1, "--set", "day=c")
     assert "cannot be" in runs.refusal("fork", run, "--at", 1, "--set", "day=*")
 
