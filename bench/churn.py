@@ -11,6 +11,7 @@ Run it from the repository's root, on Linux. It takes five minutes, and 1.7 GiB 
 
 bench/churn.py
 bench/churn.py --workflows rings shuffle --scenarios death day --seed 2 --keep logs
+bench/churn.py --machines 8 --scenarios upgrade --iterations 100 --unscaled --mbit 800
 """
 
 import argparse
@@ -139,22 +140,35 @@ def cluster(folder: Path, options: Options) -> Iterator[list[Machine]]:
                 nodes = [node for node in workers if node["machine"] == label]
                 machines.append(Machine(nodes, own, [*size, "--catalog", file["catalog"]]))
                 stack.callback(machines[-1].kill)
+        if options.mbit:
+            narrow(machines, options.mbit)
         yield machines
+
+
+def narrow(machines: list[Machine], mbit: int) -> None:
+    """Each machine answers calls at this rate, and so gives rows away no faster. This needs a network of its own."""
+    script = ["qdisc replace dev lo root pfifo", "qdisc replace dev lo root handle 1: htb"]
+    for number, machine in enumerate(machines, 1):
+        script.append(f"class add dev lo parent 1: classid 1:{number} htb rate {mbit}mbit quantum 60000")
+        for port in (node["address"].rpartition(":")[2] for node in machine.nodes):
+            script.append(f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:{number}")
+    subprocess.run(["/usr/sbin/tc", "-batch", "-"], input="\n".join(script), text=True, check=True)
 
 
 class Faults:
     """Each fault runs on a thread until `over` is set, and leaves its machines running."""
 
-    def __init__(self, machines: list[Machine], calm: Json, seed: int, log: TextIO) -> None:
+    def __init__(self, machines: list[Machine], calm: Json, options: Options, log: TextIO) -> None:
         self.machines, self.calm, self.log, self.over = machines, calm, log, threading.Event()
-        self.victims = random.Random(seed).sample(machines, len(machines))
+        self.victims = random.Random(options.seed).sample(machines, len(machines))
+        self.is_unscaled = options.unscaled
 
     def end_after(self, seconds: float) -> None:
         self.over.wait(seconds)
         self.over.set()
 
     def scaled(self, day_seconds: float) -> float:
-        return day_seconds * float(self.calm["seconds"]) / ALONE_S
+        return day_seconds if self.is_unscaled else day_seconds * float(self.calm["seconds"]) / ALONE_S
 
     def mid_loop(self) -> float:
         return float(self.calm["first"] + self.calm["seconds"]) / 2
@@ -261,7 +275,9 @@ def play(folder: Path, workflow: str, scenario: str, calm: Json, options: Option
         open(folder / "logs/faults.log", "w") as log,
         ThreadPoolExecutor() as pool,
     ):
-        (folder / "run.yaml").write_text(re.sub(r"iterations: \d+", f"iterations: {iterations}", text))
+        (folder / "run.yaml").write_text(
+            re.sub(r"iterations: \d+", f"iterations: {options.iterations or iterations}", text)
+        )
         at, data = ["--cluster", folder / "cluster.json"], f"synthetic:claims={claims},seed={options.seed}"
         baton(
             "submit",
@@ -274,7 +290,7 @@ def play(folder: Path, workflow: str, scenario: str, calm: Json, options: Option
             len(machines) * options.workers,
             *at,
         )
-        began, faults = time.time(), Faults(machines, calm, options.seed, log)
+        began, faults = time.time(), Faults(machines, calm, options, log)
         patience = PATIENCE * calm["seconds"] if calm else 3600
         try:
             playing = [pool.submit(fault, faults) for fault in SCENARIOS.get(scenario, [])]
@@ -284,6 +300,7 @@ def play(folder: Path, workflow: str, scenario: str, calm: Json, options: Option
             faults.over.set()
         for fault in playing:
             fault.result()
+        log.writelines(f"{seen:.3f} saved {version}\n" for version, seen in saves.items())
         baton("results", "wide", "--out", folder / "out", *at)
         times = [seen - began for seen in saves.values()]
         in_time = [version for version, seen in saves.items() if not calm or seen - began < patience]
@@ -307,8 +324,14 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=1, help="on each machine")
     parser.add_argument("--threads", type=int, default=1, help="of each worker")
     parser.add_argument("--memory", help="of each worker; by default it goes by the cores")
+    parser.add_argument("--iterations", type=int, help="by default it goes by the workflow")
+    parser.add_argument("--unscaled", action="store_true", help="the faults keep the day's times")
+    parser.add_argument("--mbit", type=int, help="the rate at which a machine answers calls, as for copies of its rows")
     parser.add_argument("--keep", type=Path, help="a folder for each scenario's logs")
     options = parser.parse_args()
+    if options.mbit and not os.environ.get("CHURN_HAS_NETWORK"):
+        inside = ["sh", "-ec", 'PATH=$PATH:/usr/sbin; ip link set lo up; CHURN_HAS_NETWORK=1 exec "$@"', "sh"]
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *inside, sys.executable, *sys.argv])
     os.environ.setdefault("BATON_CACHE_DISK", "0")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     print(f"{'':22}seconds  ratio  first save  longest gap  epochs  saved by {PATIENCE}x    digest")

@@ -70,3 +70,26 @@ A switch that a standby has prepared reads nothing, and its epoch is in the loop
 
 The policy took the time since an epoch was prepared for the length of its first iteration. A stream that waited for a batch therefore seemed to have long iterations, and took a crashing machine back twice where `test_flapping.py` allows it no epoch.
 An epoch that has completed no version and lacks its batch now has no pace, unless a worker leaves.
+
+## Copy or read
+
+**Problem.** On a fleet a standby made `logistic` worse than no standby ([the figures](what-a-version-waits-for.md#a-second-question)). `bench/churn.py --unscaled --mbit 800` shows the same on one host:
+a copy took 6.8 s of a notice of 7, the next was too late, and the epoch after it had 6 workers of 8 and read the whole share again. What had arrived was with a newcomer, and a recovery does without newcomers.
+
+**What a share costs.** For 25 million claims of `logistic`, reading takes 3.2 s of any core, and a copy 0.6 s of the giver's core and its link for 500 MB. Every version waits for the giver, and for no newcomer.
+So on N machines the loop loses 3.2/(N-1) s if all read, 0.6 s if the giver copies, and nothing if a newcomer reads. From 7 machines on, the copy is the dearest way, however quick the network.
+
+**The rule.** Nobody is asked which way is quicker. The taker has all its splits to read, as in any version 0, and skips those that are in its cache by then. Their owner gives them from the other end.
+Both use only the time that the loop leaves idle; the reading for its first 3 s, as a leaver cannot wait for ever. If the leaver is killed first, the next epoch has the standby's workers and layout, and all read what is left.
+A planned stop is then a death of which a part has been paid for in idle time.
+
+Three cases only copy, ahead of the loop: shards, which all would have to scan for; splits with under 32 MiB of input in all; and a reading that would need whole tables built again. So does a second standby, in case the source has failed the first.
+
+| option | why not |
+| --- | --- |
+| Time both ways, and choose | The notice is unknown, and both speeds change with the load. Working from both ends gets their sum. |
+| Leave the copied splits out of the standby's work | A later stage of version 0 might read a table that lacks them, and its result be cached. |
+| The giver goes ahead of the loop | With a notice of 1.5 s, 6 splits of 21 were left at the kill, against 15. But the loop saved no more versions. |
+
+**Moves for speed** now need a gain of 20%, and it is found by playing the newest 16 versions again with the new shares. Means over a stretch had promised what the next slowest worker of each version then took.
+A switch for any other reason leaves the shares as they are. Before, each one also followed the newest noise.

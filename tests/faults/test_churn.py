@@ -1,5 +1,6 @@
 """A run that keeps losing workers reads only what each took with it, and an empty worker costs the others nothing."""
 
+import re
 import signal
 import time
 
@@ -106,3 +107,53 @@ def test_a_worker_that_is_told_to_stop_stays_until_its_run_has_moved_on_and_join
         status = fleet.status(run)
         assert leaver.name not in status["workers"] and not fleet.logged("cause=Lost")
         fleet.wait_for_version(run, status["saved_version"] + 1)
+
+
+CLAIMS = 12_000_000
+LARGE = """
+inputs: {{claims: claims/}}
+loop: {{iterations: {iterations}}}
+steps:
+  total: SELECT count(*) AS n, sum((claim_id * policy_id + amount_cents) % (100 + $iteration)) AS total FROM claims
+sinks:
+  total: {{from: total}}
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_rows_that_a_slow_link_would_bring_too_late_are_read_and_are_kept_if_the_leaver_is_killed(
+    tmp_path, namespaces, is_killed
+):
+    data, workflow = f"synthetic:claims={CLAIMS}", tmp_path / "long.yaml"
+    workflow.write_text(LARGE.format(iterations=1_000_000))
+    variables = {"BATON_PACE_MS": "9999999", "BATON_REPLAN": "never", "BATON_CACHE_DISK": "0"}
+    with Fleet(tmp_path, 5, members=1, threads=1, network=namespaces, **variables) as fleet:
+        run = fleet.command("submit", workflow, "--data", data, "--workers", 4).stdout.strip()
+        status = fleet.wait_for_version(run, 1)
+        (newcomer,) = (worker for worker in fleet.workers if worker.name not in status["workers"])
+        leaver = fleet.worker(next(name for name in status["workers"] if name != status["coordinator"]))
+        fleet.addresses = fleet.worker(status["coordinator"]).address
+
+        def read_by(worker):
+            return float(re.search(r"^baton_scan_source_values_total (\S+)", fleet.scrape(worker), re.M)[1])
+
+        share, once = read_by(leaver), fleet.metric("baton_scan_source_values_total")
+        # A copy of the share would take a minute.
+        fleet.network.narrow(newcomer.host, mbit_s=4, queue_ms=50)
+        if is_killed:
+            leaver.signal(signal.SIGTERM)
+            wait_for("the newcomer to read", lambda: read_by(newcomer))
+            leaver.kill()
+        else:
+            leaver.stop()
+            assert not fleet.logged("cause=Lost") and read_by(newcomer) > share / 2
+        moved = fleet.wait_for_status(run, "a new epoch", lambda now: now["epoch"] > status["epoch"])
+        assert newcomer.name in moved["workers"]
+        fleet.wait_for_version(run, moved["saved_version"] + 2)
+        # A split or two of the others may change hands too, to make the shares even.
+        assert fleet.metric("baton_scan_source_values_total") <= once + share / 8
+        fleet.command("cancel", run)
+        fleet.command("results", run, "--out", tmp_path / "got", check=False)
+        workflow.write_text(LARGE.format(iterations=fleet.status(run)["saved_version"]))
+        fleet.run(workflow, data, tmp_path / "want")
+    oracle.compare(tmp_path / "want", tmp_path / "got")

@@ -135,7 +135,8 @@ impl Coordinating<'_> {
         let (start_time, split_pool) = (began.elapsed(), &self.loop_end.split_pool);
         let (keepers, evens_out) = course.for_recovery();
         let (evens_out, is_hurried) = (evens_out || executor.start.is_tight, record.fruitless_epochs() > 2);
-        let recovery = (record.epoch > 1).then_some(Recovery { keepers: &keepers, evens_out, is_hurried });
+        let recovery = Recovery { keepers: &keepers, evens_out, is_hurried, awaited: &Default::default() };
+        let recovery = (record.epoch > 1).then_some(recovery);
         let work =
             preparation::share_out(&service.fleet, &executor, submission, holdings, &head, recovery, split_pool).await;
         if record.epoch > 1 {

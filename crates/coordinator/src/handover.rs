@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use baton_cluster::Fleet;
 use baton_plan::Plan;
 use baton_protocol::Rank;
-use baton_runtime::{Donor, Extent, Holding, Holdings, Key, Reply, Request, Start};
+use baton_runtime::{Donor, Extent, Haste, Holding, Holdings, Key, Reply, Request, Start};
 use futures::{StreamExt, future::join_all, stream};
 
 /// A donor gives so many more parts at a time than it has threads. With all at once, its death would leave none whole.
@@ -20,10 +20,16 @@ pub(crate) struct Transfer {
 }
 
 /// Copies from the workers of one epoch to those of another, or of the same. Gives for each part whether it has arrived.
-pub(crate) async fn copy(fleet: &Fleet, donors: &Start, takers: &Start, transfers: &[Transfer]) -> Vec<bool> {
+pub(crate) async fn copy(
+    fleet: &Fleet,
+    donors: &Start,
+    takers: &Start,
+    transfers: &[Transfer],
+    haste: Haste,
+) -> Vec<bool> {
     let copy = async |position: usize| {
         let Transfer { part, from, to } = transfers[position];
-        let donor = Box::new(Donor { member: donors.worker_group[from].clone(), fence: donors.fence });
+        let donor = Box::new(Donor { member: donors.worker_group[from].clone(), fence: donors.fence, haste });
         let reply = fleet.call(&takers.worker_group[to], &Request::Adopt { fence: takers.fence, part, donor }).await;
         (position, matches!(reply, Ok(Reply::Yes)))
     };

@@ -4,7 +4,7 @@
 use baton_cluster::Fleet;
 use baton_plan::{Placement, Plan, TableId};
 use baton_protocol::Rank;
-use baton_runtime::{Executor, Holding, Holdings, Key};
+use baton_runtime::{Executor, Haste, Holding, Holdings, Key};
 
 use crate::handover::{self, Transfer};
 
@@ -49,7 +49,8 @@ pub(crate) async fn copy(
 ) -> bool {
     let Executor { plan, start, .. } = executor;
     let transfer = |it: &Replica| Transfer { part: Key::whole(plan, it.table, &[]), from: it.from, to: it.to };
-    let arrivals = handover::copy(fleet, start, start, &Vec::from_iter(replicas.iter().map(transfer))).await;
+    let arrivals =
+        handover::copy(fleet, start, start, &Vec::from_iter(replicas.iter().map(transfer)), Haste::Urgent).await;
     for (replica, _) in replicas.iter().zip(&arrivals).filter(|(_, has_arrived)| !**has_arrived) {
         holdings[replica.to].tables.remove(&replica.table);
     }

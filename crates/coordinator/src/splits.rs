@@ -48,6 +48,8 @@ pub(crate) struct Recovery<'a> {
     pub evens_out: bool,
     /// The last two epochs have saved nothing. Only whole splits outlast an epoch, so they should be small.
     pub is_hurried: bool,
+    /// The splits that are on their way to a standby's workers. Those count as their holders, and yet read what has not arrived.
+    pub awaited: &'a BTreeSet<(Key, Rank)>,
 }
 
 /// One stage that reads inputs, and what the worker group has kept.
@@ -253,7 +255,10 @@ impl Scan<'_> {
         let chosen = balance(&jobs, capacities, slack);
         for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
             split.rank = rank;
-            let is_kept = |key: &(TableId, SplitKey)| rows.get(key).is_some_and(|holders| holders.contains(&rank));
+            let is_kept = |key: &(TableId, SplitKey)| {
+                let is_awaited = |it: Recovery| it.awaited.contains(&(Key::split(self.plan, key.0, key.1), rank));
+                rows.get(key).is_some_and(|holders| holders.contains(&rank)) && !self.recovery.is_some_and(is_awaited)
+            };
             split.kept_in = split.in_tables.iter().copied().filter(is_kept).collect();
             split.is_cached = worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
         }

@@ -91,6 +91,11 @@ impl SplitPool {
         is_holding_back
     }
 
+    /// Forgets what has been dealt, for work that was never opened.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     /// How many splits were dealt to be read from the source: in all, and at most to one worker in one stage.
     pub fn to_read(&self) -> (usize, usize) {
         let pools = self.0.lock();

@@ -219,7 +219,9 @@ impl Executors {
                 attribute_future(executor.start.crash_scope.tag, adopting).await?;
                 Reply::Yes
             }
-            Request::Rows { fence, part, from_batch } => Reply::Rows(self.get(fence)?.rows_of(part, from_batch).await?),
+            Request::Rows { fence, part, from_batch, haste } => {
+                Reply::Rows(self.get(fence)?.rows_of(part, from_batch, haste).await?)
+            }
             Request::Prepared { fence } => self.get(fence)?.until_row_is_prepared().await.map(|()| Reply::Yes)?,
             Request::File { fence, name: file } => {
                 Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok())

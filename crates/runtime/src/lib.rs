@@ -39,8 +39,8 @@ pub use crate::{
     isolation::{CrashScope, Permit},
     memory::{CacheBudgets, CacheMetrics, Extent, Key, Memory, SplitKey, is_resumable, is_split_wise},
     message::{
-        Body, Donor, Effort, Fault, Forecast, Held, Hindrance, Holding, Holdings, Message, Open, Piece, Reply, Request,
-        RetryableFailure, Start, Supply, Waves, Work,
+        Body, Donor, Effort, Fault, Forecast, Haste, Held, Hindrance, Holding, Holdings, Message, Open, Piece, Reply,
+        Request, RetryableFailure, Start, Supply, Waves, Work,
     },
     meter::{Reading, Survey, explain},
 };

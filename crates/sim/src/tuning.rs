@@ -36,7 +36,8 @@ pub fn tuning(chance: &Chance) -> Tuning {
         bytes if bytes < usual.file_bytes => 1500,
         _ => usual.sink_bytes_per_worker,
     };
-    Tuning { wave_bytes, sink_bytes_per_worker, ..tuning }
+    let handed_bytes = if tuning.credit_bytes == 0 { 0 } else { usual.handed_bytes };
+    Tuning { wave_bytes, handed_bytes, sink_bytes_per_worker, ..tuning }
 }
 
 pub fn with_many_shards(chance: &Chance, tuning: Tuning) -> Tuning {

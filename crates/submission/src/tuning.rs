@@ -46,6 +46,8 @@ pub struct Tuning {
     pub wave_bytes: Option<u64>,
     /// No split of an input is made smaller.
     pub min_split_bytes: u64,
+    /// Splits with up to this much input in all are only copied when they change hands. More are read from their source as well.
+    pub handed_bytes: u64,
     /// Loop End saves up to this much of a version's carried rows, from all workers together, which spares each of them
     /// an fsync. Beyond it they write their own files, so that no large table passes through one worker.
     pub inline_carried_bytes: usize,
@@ -82,6 +84,7 @@ impl Default for Tuning {
             given_percent: 25,
             wave_bytes: None,
             min_split_bytes: 6 << 20,
+            handed_bytes: 32 << 20,
             inline_carried_bytes: 2 << 20,
             sink_bytes_per_worker: 4 << 20,
             copied_input_bytes: 1 << 30,

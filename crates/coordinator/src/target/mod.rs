@@ -53,6 +53,8 @@ pub(crate) struct Course(Mutex<Known>);
 struct Known {
     /// Where the next epoch is to be.
     target: Option<Target>,
+    /// Where it is to be if a leaver is lost before the standby is ready. Its workers have what has arrived.
+    half_prepared: Option<(Target, Keepers)>,
     keepers: Arc<Keepers>,
     /// Whether the present epoch was begun for its shares' sake, and no standby has prepared them.
     evens_out: bool,
@@ -99,10 +101,14 @@ impl Course {
         cause: &RetryableFailure,
     ) {
         let known = &mut *self.0.lock();
-        if let RetryableFailure::Lost { worker, .. } = cause {
-            known.short_notice = leavers.peek(|it| it.get(worker).map(Instant::elapsed)).or(known.short_notice);
-        }
-        if !known.target.as_ref().is_some_and(|target| target.is_prepared) {
+        let notice = match cause {
+            RetryableFailure::Lost { worker, .. } => leavers.peek(|it| it.get(worker).map(Instant::elapsed)),
+            _ => None,
+        };
+        known.short_notice = notice.or(known.short_notice);
+        if let Some((target, keepers)) = known.half_prepared.take().filter(|_| notice.is_some()) {
+            (known.target, known.keepers) = (Some(target), Arc::new(keepers));
+        } else if !known.target.as_ref().is_some_and(|target| target.is_prepared) {
             known.keepers = Arc::new(Keepers::in_epoch(executor, split_pool));
         }
     }
@@ -192,12 +198,13 @@ impl Steering<'_> {
             let complete = self.loop_end.ledger.peek(|ledger| ledger.complete_through());
             let mean = prepared_at.map(|at: Instant| at.elapsed().div_f64((complete + 2 - start.first) as f64));
             let guess = if complete < start.first { start.demand.work.iteration / threads } else { Duration::ZERO };
-            let iteration = pace.stretch.map(|stretch| stretch.iteration).or(mean.map(|mean| mean.max(guess)));
-            let candidate = available.map(|it| self.candidate(&it, iteration.unwrap_or_default(), pace.stretch));
+            let iteration = pace.stretch.as_ref().map(|stretch| stretch.iteration).or(mean.map(|mean| mean.max(guess)));
+            let candidate =
+                available.map(|it| self.candidate(&it, iteration.unwrap_or_default(), pace.stretch.as_ref()));
             if has_measured {
                 let is_uneven = candidate.as_ref().is_some_and(|it| it.prospect.relief >= LEAST_RELIEF);
                 // It has shown in two stretches by now.
-                let earlier = pace.stretch.and_then(|stretch| Instant::now().checked_sub(2 * stretch.length));
+                let earlier = pace.stretch.as_ref().and_then(|stretch| Instant::now().checked_sub(2 * stretch.length));
                 uneven_since = uneven_since.or(earlier).filter(|_| is_uneven);
             }
             let lasted = uneven_since.map(|since| since.elapsed()).unwrap_or_default();
@@ -283,12 +290,19 @@ impl Steering<'_> {
                 None => self.loop_end.leavers.until(|leavers| !leavers.is_empty()).await,
             }
         };
+        let (names, layout) = (candidate.record.workers.clone(), candidate.record.layout.clone());
+        let target = Target { workers: names, layout, is_prepared: false, evens_out: false };
+        self.course.0.lock().half_prepared =
+            situation.notice.map(|_| (target, rows.keepers(&start.worker_group, deal)));
+        // What has failed may have been the source, or the room for the tables that reading needs.
+        let may_read = setbacks.count == 0;
         let outcome = tokio::select! {
             biased;
-            outcome = Box::pin(standby::prepare(self.setting, self.executor, start.clone(), (rows, deal))) => outcome,
-            () = is_outdated => return None,
+            outcome = Box::pin(standby::prepare(self.setting, self.executor, start.clone(), (rows, deal), may_read)) => Some(outcome),
+            () = is_outdated => None,
         };
-        match outcome {
+        self.course.0.lock().half_prepared = None;
+        match outcome? {
             Ok((standby, keepers)) => {
                 self.aim_at(candidate, Some(keepers));
                 self.course.0.lock().moves_for_speed += u32::from(situation.notice.is_none() && !relieved.is_empty());

@@ -24,7 +24,6 @@ pub(super) struct Pace {
     pub stretch: Option<Stretch>,
 }
 
-#[derive(Clone, Copy)]
 pub(super) struct Stretch {
     pub length: Duration,
     pub iteration: Duration,
@@ -32,6 +31,20 @@ pub(super) struct Stretch {
     pub seconds_for_all: f64,
     /// The median worker's other work in the loop, such as indexes and passes over a box. A new epoch may do that again.
     pub one_off: Duration,
+    /// For each of the newest versions, the seconds for which it kept each worker busy.
+    pub versions: Vec<Vec<f64>>,
+}
+
+impl Stretch {
+    /// By how many seconds the busiest worker of a version would have been less busy on average, had each had so many times its
+    /// rows. Where slowness wanders, there is always another that is nearly as slow.
+    pub fn replay(&self, factors: &[f64]) -> Option<f64> {
+        let gain = |seconds: &Vec<f64>| {
+            let scaled = seconds.iter().zip(factors).map(|(seconds, factor)| seconds * factor);
+            seconds.iter().copied().fold(0.0, f64::max) - scaled.fold(0.0, f64::max)
+        };
+        (!self.versions.is_empty()).then(|| self.versions.iter().map(gain).sum::<f64>() / self.versions.len() as f64)
+    }
 }
 
 impl Pace {
@@ -65,9 +78,23 @@ impl Pace {
         let Some(seconds_for_all) = course.0.lock().speeds.measure(&Vec::from_iter(costs)) else { return false };
         let mut one_off = Vec::from_iter((0..newest.len()).map(|rank| newest[rank].seconds_beyond(seconds(rank))));
         let one_off = Duration::from_secs_f64(*one_off.select_nth_unstable_by(newest.len() / 2, f64::total_cmp).1);
-        let versions = (newest[start.coordinator].versions - older[start.coordinator].versions).max(1);
-        let length = then.elapsed();
-        self.stretch = Some(Stretch { length, iteration: length.div_f64(versions as f64), seconds_for_all, one_off });
+        let (ended, length) = (newest[start.coordinator].versions, then.elapsed());
+        let iteration = length.div_f64((ended - older[start.coordinator].versions).max(1) as f64);
+        let of_all = |earlier| newest.iter().map(|effort| effort.seconds_of(earlier)).collect();
+        let versions = (ended.saturating_sub(Effort::RECENT).max(1)..ended).filter_map(of_all).collect();
+        self.stretch = Some(Stretch { length, iteration, seconds_for_all, one_off, versions });
         true
     }
+}
+
+#[test]
+fn relieving_one_worker_gains_little_if_others_take_turns_at_being_as_slow() {
+    let gain = |hiccup: f64| {
+        let version = |turn: usize| Vec::from_iter((0..5).map(|rank| [1.0, hiccup][usize::from(rank == turn)]));
+        let versions = (1..5).map(|turn| [&[2.0], &version(turn)[1..]].concat()).collect();
+        let (length, iteration, one_off) = Default::default();
+        Stretch { length, iteration, seconds_for_all: 5.0, one_off, versions }
+            .replay(&[0.5, 1.125, 1.125, 1.125, 1.125])
+    };
+    assert_eq!([gain(1.0), gain(2.0)], [Some(0.875), Some(-0.25)]);
 }

@@ -16,6 +16,9 @@ use crate::{sharding, worker_group::names};
 /// About how fast one worker gives its rows to others.
 const COPY_BYTES_PER_SECOND: f64 = 500e6;
 
+/// On a noisy fleet the newest versions promise up to this much from shares that follow speed, and the next ones give nothing.
+const LEAST_RELIEF_BY_SPEED: f64 = 0.2;
+
 /// An epoch that could follow the present one.
 pub(super) struct Candidate<'a> {
     /// The run's record as that epoch would have it.
@@ -27,11 +30,25 @@ pub(super) struct Candidate<'a> {
 }
 
 impl<'a> Steering<'a> {
+    /// Shares follow measured speeds only where that alone is worth a switch. Otherwise every switch would move rows for noise.
     pub(super) fn candidate(
         &self,
         worker_group: &[Member],
         iteration: Duration,
-        stretch: Option<Stretch>,
+        stretch: Option<&Stretch>,
+    ) -> Candidate<'a> {
+        let is_same_group = names(worker_group) == names(&self.executor.start.worker_group);
+        let by_speed = is_same_group.then(|| self.with_shares(worker_group, iteration, stretch, true));
+        let by_speed = by_speed.filter(|it| it.prospect.relief >= LEAST_RELIEF_BY_SPEED);
+        by_speed.unwrap_or_else(|| self.with_shares(worker_group, iteration, stretch, false))
+    }
+
+    fn with_shares(
+        &self,
+        worker_group: &[Member],
+        iteration: Duration,
+        stretch: Option<&Stretch>,
+        goes_by_speed: bool,
     ) -> Candidate<'a> {
         let (lease, submission, present) = (self.setting.lease, self.setting.submission, &self.executor.start);
         let (service, course, before) = (&lease.service, self.course.0.lock(), lease.record());
@@ -39,21 +56,31 @@ impl<'a> Steering<'a> {
         let (mut record, speeds) = (before.clone(), speeds_of(worker_group));
         replace_leavers(&mut record.layout.homes, &before.workers, &names(worker_group));
         sharding::regroup(service, &mut record, submission, (worker_group, None));
-        record.layout.weigh(&record.workers, &speeds);
+        if goes_by_speed {
+            record.layout.weigh(&record.workers, &speeds);
+        }
         let start = self.setting.describe(&record, worker_group);
 
         let rows = Rows::of(self.executor, &self.loop_end.split_pool);
         let deal = rows.deal(worker_group, &start.capacities);
         let loads = |shares: Vec<Share>| Vec::from_iter(shares.into_iter().map(|share| rows.load(share)));
-        let old = loads(rows.shares(present.worker_group.len(), &rows.present_deal(), &present.owners));
+        let old_shares = rows.shares(present.worker_group.len(), &rows.present_deal(), &present.owners);
+        let (old, ranks) = (loads(old_shares.clone()), rows.ranks_in(worker_group));
         let new = loads(rows.shares(worker_group.len(), &deal, &start.owners));
         let slowest = |loads: &[f64], speeds: &[f64]| loads.iter().zip(speeds).map(|(a, b)| a / b).fold(0.0, f64::max);
         let (old_time, new_time) = (slowest(&old, &speeds_of(&present.worker_group)), slowest(&new, &speeds));
         // Among other runs a second on the slowest worker's thread is several on the clock.
-        let busy_part = stretch.map_or(0.0, |it| it.seconds_for_all * old_time / it.iteration.as_secs_f64().max(1e-6));
-        let relief = (1.0 - new_time / old_time) * (busy_part * service.executors.count() as f64).min(1.0);
+        let runs = service.executors.count() as f64;
+        let relief = stretch.map_or(0.0, |it| {
+            let factor = |(rank, share): (usize, &Share)| match ranks[rank] {
+                Some(now) if rows.is_telling(*share) && old[rank] > 0.0 => new[now] / old[rank],
+                _ => 0.0,
+            };
+            let by_means = it.seconds_for_all * (old_time - new_time);
+            let by_versions = it.replay(&Vec::from_iter(old_shares.iter().enumerate().map(factor))).unwrap_or(by_means);
+            (by_means.min(by_versions) * runs / it.iteration.as_secs_f64().max(1e-6)).min(1.0 - new_time / old_time)
+        });
 
-        let ranks = rows.ranks_in(worker_group);
         let given = old.iter().zip(&ranks).map(|(load, rank)| load - rank.map_or(0.0, |rank| new[rank]));
         let own_bytes = self.executor.movable_bytes().iter().sum::<u64>() as f64;
         let given_bytes = given.fold(0.0, f64::max) * own_bytes / old[present.coordinator].max(1e-6);

@@ -1,6 +1,8 @@
 //! Who works on which rows: now, and in a target.
 
-use baton_plan::Placement;
+use std::collections::BTreeSet;
+
+use baton_plan::{Placement, TableId};
 use baton_protocol::{Rank, copies::Member};
 use baton_runtime::{Executor, Key, Start};
 
@@ -79,16 +81,24 @@ impl<'a> Rows<'a> {
         2.0 * self.load(share) >= share.splits.max(share.shards)
     }
 
-    /// What changes hands on the way to a standby with this `deal`.
-    pub fn transfers(&self, standby: &Start, deal: &Deal) -> Vec<Transfer> {
-        let (Executor { plan, start, .. }, ranks) = (self.executor, self.ranks_in(&standby.worker_group));
-        let mut transfers = Vec::new();
-        for ((from, keys, _), to) in self.dealt(deal) {
-            let parts = keys.iter().map(|&(table, key)| Key::split(plan, table, key));
+    /// The splits that change hands on the way to a standby with this `deal`, the last to be read first; and the size of their input.
+    pub fn moved_splits(&self, standby: &Start, deal: &Deal) -> (Vec<Transfer>, u64) {
+        let (plan, ranks) = (&self.executor.plan, self.ranks_in(&standby.worker_group));
+        let (mut transfers, mut seen, mut all_bytes) = (Vec::new(), BTreeSet::new(), 0);
+        for ((from, keys, bytes), to) in self.dealt(deal).filter(|((from, ..), to)| ranks[*from] != Some(*to)) {
+            let parts = keys.iter().map(|&(table, key)| Key::split(plan, table, key)).filter(|part| seen.insert(*part));
             transfers.extend(parts.map(|part| Transfer { part, from: *from, to }));
+            all_bytes += bytes;
         }
-        let mut sharded = Vec::from_iter(plan.tables_read_in_loop());
-        sharded.retain(|&table| plan.tables[table].placement == Placement::Sharded);
+        transfers.reverse();
+        (transfers, all_bytes)
+    }
+
+    /// The same for the shards of those `tables` that have any.
+    pub fn moved_shards(&self, standby: &Start, tables: impl Iterator<Item = TableId>) -> Vec<Transfer> {
+        let (Executor { plan, start, .. }, ranks) = (self.executor, self.ranks_in(&standby.worker_group));
+        let sharded = Vec::from_iter(tables.filter(|&table| plan.tables[table].placement == Placement::Sharded));
+        let mut transfers = Vec::new();
         for (shard, (&from, &to)) in start.owners.iter().zip(&standby.owners).enumerate() {
             transfers.extend(sharded.iter().map(|&table| Transfer { part: Key::shard(plan, table, shard), from, to }));
         }

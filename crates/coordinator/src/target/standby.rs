@@ -1,6 +1,9 @@
 //! A standby does the work before the loop for a run's target, beside the running epoch. Its workers copy the shards and
 //! splits that change hands from their present owners, and build whatever they then lack.
 //!
+//! No one knows whether the network or the source is quicker, or how long a leaver has. So the taker of many splits reads them
+//! from the first on, while their owner gives them from the last on, in time that the loop leaves idle. Each is kept as it comes.
+//!
 //! It has a fence of its own, which no record has, and opens no version of the loop. So all that it can do is fill caches,
 //! where the next epoch finds the rows as any epoch would. Whatever becomes of it, the running epoch goes on.
 
@@ -10,15 +13,20 @@ use std::sync::{
 };
 
 use baton_host::Shared;
-use baton_plan::StageId;
+use baton_plan::{Stage, StageId};
 use baton_protocol::{BEFORE_LOOP, Digest, Fence, Rank, Version, ledger::Ledger, reasons::Reason, saving::Saving};
-use baton_runtime::{Executor, Fault, Feedback, Hindrance, LoopLedger, Open, Piece, RetryableFailure, Start, fan_out};
+use baton_runtime::{
+    Executor, Fault, Feedback, Haste, Hindrance, Holdings, LoopLedger, Open, Piece, RetryableFailure, Start, Supply,
+    Work, fan_out,
+};
 use bytes::Bytes;
+use futures::{FutureExt, future::pending};
 use tokio::time::Instant;
 
 use super::shares::{Deal, Rows};
 use crate::{
-    CoordinatorService, handover,
+    CoordinatorService,
+    handover::{self, Transfer},
     keepers::Keepers,
     preparation,
     splits::Recovery,
@@ -42,12 +50,13 @@ struct Desk {
     failure: Shared<Option<Failure>>,
 }
 
-/// Returns when every worker has its rows, and gives who has which split.
+/// Returns when every worker has its rows, and gives who has which split. Unless it `may_read`, it only copies.
 pub(super) async fn prepare<'a>(
     setting: Setting<'a>,
     present: &Executor,
     epoch: Start,
     (rows, deal): (&Rows<'_>, &Deal),
+    may_read: bool,
 ) -> Result<(Standby<'a>, Keepers), Failure> {
     let (service, began) = (&*setting.lease.service, Instant::now());
     let (fleet, fence) = (&service.fleet, service.fleet.host.runtime.random());
@@ -56,33 +65,37 @@ pub(super) async fn prepare<'a>(
     let (desk, has_joined) =
         (Arc::new(Desk { ledger, split_pool: SplitPool::default(), failure }), AtomicBool::new(false));
     let work = async {
-        let (executor, mut holdings) = start::join_all(service, start.clone(), desk.clone()).await?;
+        let (executor, holdings) = start::join_all(service, start.clone(), desk.clone()).await?;
         has_joined.store(true, Relaxed);
-        let (plan, mut transfers) = (&executor.plan, rows.transfers(&start, deal));
-        transfers.retain(|it| !handover::is_needless(plan, &holdings[it.to], it.part));
-        let arrivals = handover::copy(fleet, &present.start, &start, &transfers).await;
-        let arrived =
-            Vec::from_iter(transfers.iter().zip(arrivals).filter_map(|(it, is_there)| is_there.then_some(it)));
-        arrived.iter().for_each(|it| handover::note_arrival(plan, &mut holdings[it.to], it.part));
-        let copying_time = began.elapsed();
-
-        let keepers = &rows.keepers(&start.worker_group, deal);
-        let evens_out = arrived.len() < transfers.len() || start.sizing != present.start.sizing;
-        let (recovery, Setting { submission, head, .. }) =
-            (Recovery { keepers, evens_out, is_hurried: false }, setting);
-        let (common, own) =
-            preparation::share_out(fleet, &executor, submission, holdings, head, Some(recovery), &desk.split_pool)
-                .await;
-        let stages = common.stages.len();
-        executor.open_everywhere(
-            &Open { version: BEFORE_LOOP, last: false, saving: Saving::Now, state: Vec::new(), work: common },
-            own,
-        );
-        if !fan_out::until_prepared(fleet, &start, start::asked(&start)).await {
-            return Err((start.coordinator, RetryableFailure::Regroup));
+        let (split_pool, keepers) = (&desk.split_pool, &rows.keepers(&start.worker_group, deal));
+        let mut moving =
+            Moving { setting, present, executor: &executor, split_pool, keepers, holdings, copied: 0, has_gaps: false };
+        let (mut splits, input_bytes) = rows.moved_splits(&start, deal);
+        moving.leave_out_held(&mut splits);
+        let are_many = !splits.is_empty() && input_bytes > start.tuning.handed_bytes;
+        moving.copy(rows.moved_shards(&start, present.plan.tables_read_in_loop()), true).await;
+        let mut has_read = false;
+        if are_many && may_read && start.sizing == present.start.sizing {
+            let copying = handover::copy(fleet, &present.start, &start, &splits, Haste::Spare);
+            let reading = async {
+                let fetched = present.plan.stages.iter().flat_map(Stage::fetches).map(|(_, table)| table);
+                moving.copy(rows.moved_shards(&start, fetched), false).await;
+                let work = moving.share_out(&splits).await;
+                // Or all would scan again for the sake of tables that a copy does without.
+                if builds_whole_tables(&work.0) { Ok(false) } else { moving.run(work).await.map(|()| true) }
+            };
+            has_read = tokio::select! {
+                biased;
+                has_read = reading => has_read?,
+                never = copying.then(|_| pending()) => never,
+            };
         }
-        let (run, copied, after) = (&start.run.id, arrived.len(), began.elapsed());
-        tracing::info!(run, copied, ?copying_time, stages, ?after, "the standby is ready");
+        if !has_read {
+            moving.copy(splits, true).await;
+            moving.run(moving.share_out(&[]).await).await?;
+        }
+        let (run, copied, after) = (&start.run.id, moving.copied, began.elapsed());
+        tracing::info!(run, copied, has_read, ?after, "the standby is ready");
         Ok(Keepers::in_epoch(&executor, &desk.split_pool))
     };
     let heartbeats = start::heartbeats(setting.lease, (&start.worker_group, fence), || has_joined.load(Relaxed));
@@ -97,6 +110,62 @@ pub(super) async fn prepare<'a>(
         failure = heartbeats => Err((start.coordinator, failure)),
         keepers = work => Ok((standby, keepers?)),
     }
+}
+
+/// Brings a standby's workers their rows.
+struct Moving<'a> {
+    setting: Setting<'a>,
+    present: &'a Executor,
+    executor: &'a Arc<Executor>,
+    split_pool: &'a SplitPool,
+    keepers: &'a Keepers,
+    holdings: Vec<Holdings>,
+    copied: usize,
+    /// Whether rows of the loop have failed to arrive.
+    has_gaps: bool,
+}
+
+impl Moving<'_> {
+    fn leave_out_held(&self, transfers: &mut Vec<Transfer>) {
+        transfers.retain(|it| !handover::is_needless(&self.executor.plan, &self.holdings[it.to], it.part));
+    }
+
+    /// Waits for these parts, which go ahead of the loop's work.
+    async fn copy(&mut self, mut transfers: Vec<Transfer>, are_for_loop: bool) {
+        let (fleet, Executor { plan, start, .. }) = (&self.setting.lease.service.fleet, &**self.executor);
+        self.leave_out_held(&mut transfers);
+        let arrivals = handover::copy(fleet, &self.present.start, start, &transfers, Haste::Urgent).await;
+        self.has_gaps |= are_for_loop && arrivals.contains(&false);
+        for (it, _) in transfers.iter().zip(arrivals).filter(|(_, has_arrived)| *has_arrived) {
+            handover::note_arrival(plan, &mut self.holdings[it.to], it.part);
+            self.copied += 1;
+        }
+    }
+
+    /// The work before the loop, in which the takers of these `awaited` splits read them.
+    async fn share_out(&self, awaited: &[Transfer]) -> (Work, Vec<Work>) {
+        let (Self { executor, keepers, split_pool, .. }, mut holdings) = (self, self.holdings.clone());
+        awaited.iter().for_each(|it| handover::note_arrival(&executor.plan, &mut holdings[it.to], it.part));
+        let awaited = &awaited.iter().map(|it| (it.part, it.to)).collect();
+        let evens_out = self.has_gaps || executor.start.sizing != self.present.start.sizing;
+        let recovery = Some(Recovery { keepers, evens_out, is_hurried: false, awaited });
+        let Setting { lease, submission, head, .. } = self.setting;
+        split_pool.clear();
+        preparation::share_out(&lease.service.fleet, executor, submission, holdings, head, recovery, split_pool).await
+    }
+
+    async fn run(&self, (work, own): (Work, Vec<Work>)) -> Result<(), Failure> {
+        let (fleet, start) = (&self.setting.lease.service.fleet, &self.executor.start);
+        let open = Open { version: BEFORE_LOOP, last: false, saving: Saving::Now, state: Vec::new(), work };
+        self.executor.open_everywhere(&open, own);
+        let is_prepared = fan_out::until_prepared(fleet, start, start::asked(start)).await;
+        is_prepared.then_some(()).ok_or((start.coordinator, RetryableFailure::Regroup))
+    }
+}
+
+/// Whether the work makes more than the rows of single splits.
+fn builds_whole_tables(work: &Work) -> bool {
+    work.tables.values().any(|supply| *supply == Supply::Build) || work.shards.values().any(|shards| !shards.is_empty())
 }
 
 impl Drop for Standby<'_> {

@@ -16,6 +16,8 @@ use crate::message::Effort;
 pub(super) enum Purpose {
     /// The work before the loop, or rows that change hands.
     Preparing,
+    /// Rows that are given away whenever the loop leaves a thread idle.
+    Giving,
     /// Compiling a version's rules. That goes ahead of the run's other jobs.
     Binding,
     /// One version.
@@ -44,7 +46,7 @@ impl BusyTime {
 
     pub fn add_job(&self, purpose: Purpose, on_a_thread: Duration) {
         match purpose {
-            Purpose::Preparing | Purpose::Binding => {}
+            Purpose::Preparing | Purpose::Giving | Purpose::Binding => {}
             Purpose::Iterating => self.state.lock().busy += on_a_thread / self.threads,
             Purpose::Settling => self.state.lock().settling += on_a_thread / self.threads,
         }
@@ -52,7 +54,7 @@ impl BusyTime {
 
     pub fn end_version(&self) {
         let state = &mut *self.state.lock();
-        state.effort = Effort { versions: state.effort.versions + 1, busy: state.busy, settling: state.settling };
+        state.effort.add_version(state.busy, state.settling);
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use baton_plan::{Placement, Role, TableId, Target};
+use baton_plan::{EdgeId, Placement, Role, TableId, Target};
 use baton_protocol::{Digest, frame::Data};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use super::{
     waves::Resumed,
 };
 use crate::{
-    memory::{Keeping, Key, Parts, SpillBuffer, Stored, is_kept, is_lane_wise},
+    memory::{Keeping, Key, Parts, SpillBuffer, SplitKey, Stored, is_kept, is_lane_wise},
     message::{Fault, Supply},
 };
 
@@ -86,6 +86,19 @@ impl Opened {
         let part = self.finish_part(table, key, rows).await?;
         self.built.0.lock().entry(table).or_default().0.push(part);
         Ok(())
+    }
+
+    /// In a standby, a split that was to be read may have been copied by now. Gives whether the table of this edge has it so.
+    pub fn add_arrived(&self, edge: EdgeId, split: SplitKey) -> Result<bool, Fault> {
+        let Executor { memory, plan, start, may_use_cache, .. } = &*self.executor;
+        let (Target::Table(table), true) = (plan.edges[edge].to, start.is_standby && *may_use_cache) else {
+            return Ok(false);
+        };
+        let key = Key::split(plan, table, split);
+        let Some(part) = memory.cache.get(key).and_then(|mut parts| parts.pop()) else { return Ok(false) };
+        self.count_built(table, part.bytes())?;
+        self.built.0.lock().entry(table).or_default().0.push((key, part));
+        Ok(true)
     }
 
     /// A part is kept at once, so that it outlives the epoch even if the rest of its table is never finished.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use baton_columns::Batch;
 use baton_plan::TableId;
-use baton_protocol::{BEFORE_LOOP, Version};
+use baton_protocol::BEFORE_LOOP;
 use bytes::Bytes;
 
-use super::Executor;
+use super::{Executor, effort::Purpose};
 use crate::{
     memory::{Extent, Key, SplitKey, Stored},
-    message::{Donor, Fault, Reply, Request},
+    message::{Donor, Fault, Haste, Reply, Request},
 };
 
 /// About this part of a worker's memory is given at a time, within these bounds. Each chunk waits for a thread on two
@@ -19,8 +19,6 @@ use crate::{
 const CHUNK_DIVISOR: u64 = 192;
 const LEAST_CHUNK_BYTES: u64 = 2 << 20;
 const MOST_CHUNK_BYTES: u64 = 16 << 20;
-/// The copy goes ahead of the loop's work, or the slowest worker, which is never idle, would never get to it.
-const URGENT: Version = BEFORE_LOOP;
 
 impl Executor {
     /// Fetches the rows, and holds them as if it had had them when it joined. Later epochs find them in the cache.
@@ -32,8 +30,11 @@ impl Executor {
             Some(parts) => parts,
             None => {
                 let parts = vec![self.copy_rows(&donor, table, part).await?];
-                cache.keep_table(part, &self.start.run, self.start.fence, parts.clone());
-                parts
+                // A lane may have read the split meanwhile.
+                cache.get(part).unwrap_or_else(|| {
+                    cache.keep_table(part, &self.start.run, self.start.fence, parts.clone());
+                    parts
+                })
             }
         };
         self.pinned.lock().parts.insert(part, parts);
@@ -44,7 +45,8 @@ impl Executor {
         self.fleet.learn(std::slice::from_ref(&donor.member));
         let mut spill_buffers = Vec::new();
         loop {
-            let request = Request::Rows { fence: donor.fence, part, from_batch: spill_buffers.len() };
+            let request =
+                Request::Rows { fence: donor.fence, part, from_batch: spill_buffers.len(), haste: donor.haste };
             let Reply::Rows(batches) = self.fleet.call(&donor.member, &request).await.ok()? else { return None };
             if batches.is_empty() {
                 return Some(Stored::new(self.plan.tables[table].schema.clone(), spill_buffers));
@@ -52,7 +54,7 @@ impl Executor {
             let (memory, keeping) = (self.memory.clone(), self.tables.keeping(table));
             let spill_buffer = move |bytes| Some(memory.buffer(Batch::decode(bytes).ok()?, keeping));
             let buffer_all = || Ok::<_, Fault>(batches.into_iter().map(spill_buffer).collect::<Option<Vec<_>>>());
-            spill_buffers.extend(self.compute(URGENT, None, buffer_all).await.ok()??);
+            spill_buffers.extend(self.compute(BEFORE_LOOP, None, buffer_all).await.ok()??);
         }
     }
 
@@ -71,14 +73,8 @@ impl Executor {
     }
 
     /// The next batches of rows that this worker has. There are none after the last.
-    pub(crate) async fn rows_of(&self, key: Key, from_batch: usize) -> Option<Vec<Bytes>> {
-        // The cache's entry may be replaced between two calls, by another run's with the same rows in other batches.
-        let part = if key.extent == Extent::Whole {
-            self.pinned.lock().parts.get(&key)?.first()?.clone()
-        } else {
-            self.until_prepared().await?;
-            self.movable.lock().get(&key)?.clone()
-        };
+    pub(crate) async fn rows_of(&self, key: Key, from_batch: usize, haste: Haste) -> Option<Vec<Bytes>> {
+        let part = self.lent(key).await?;
         if from_batch >= part.spill_buffers.len() {
             return Some(Vec::new());
         }
@@ -96,6 +92,21 @@ impl Executor {
             }
             Ok::<_, Fault>(batches)
         };
-        self.compute(URGENT, None, encode).await.ok()
+        let purpose = if haste == Haste::Urgent { Purpose::Preparing } else { Purpose::Giving };
+        self.compute_for(purpose, BEFORE_LOOP, None, encode).await.ok()
+    }
+
+    /// The cache's entry may be replaced between two calls, by another run's with the same rows in other batches. So the
+    /// epoch holds on to what it has begun to give.
+    async fn lent(&self, key: Key) -> Option<Arc<Stored>> {
+        if key.extent == Extent::Whole {
+            return self.pinned.lock().parts.get(&key)?.first().cloned();
+        }
+        self.until_prepared().await?;
+        if let Some(part) = self.movable.lock().get(&key) {
+            return Some(part.clone());
+        }
+        let cached = self.memory.cache.get(key).filter(|_| self.may_use_cache)?;
+        self.pinned.lock().parts.entry(key).or_insert(cached).first().cloned()
     }
 }

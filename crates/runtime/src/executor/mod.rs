@@ -464,7 +464,11 @@ impl Executor {
     ) -> Result<T, E> {
         let (sandboxes, account) = (self.sandboxes.clone(), self.account.clone());
         let work = move || sandboxes.run(|| account.run(|| allowance::contain(work)).map_err(EvalError::from)?);
-        let rank = if matches!(purpose, Purpose::Binding) { 0 } else { self.rank_of_job(version, stage) };
+        let rank = match purpose {
+            Purpose::Binding => 0,
+            Purpose::Giving => u64::MAX,
+            _ => self.rank_of_job(version, stage),
+        };
         let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());
         let permit = self.executors.isolate(&self.start.crash_scope).await;
         let waiting = self.waiting_jobs.add(rank);

@@ -86,8 +86,16 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
             Some((edge, key.in_table(&executor.plan, table, input, &split)?))
         };
         let keys = BTreeMap::from_iter(slot.edges.iter().filter_map(in_table));
-        let is_kept = |edge| kept_splits(edge).is_some_and(|kept| kept.contains(&keys[&edge]));
-        let slot = Arc::new(Slot { split: keys.clone(), ..slot.without(is_kept) });
+        let mut kept = Vec::new();
+        for (&edge, &key) in &keys {
+            if kept_splits(edge).is_some_and(|kept| kept.contains(&key)) || opened.add_arrived(edge, key)? {
+                kept.push(edge);
+            }
+        }
+        if kept.len() == slot.edges.len() {
+            continue;
+        }
+        let slot = Arc::new(Slot { split: keys, ..slot.without(|edge| kept.contains(&edge)) });
         running.push(async move {
             let feed = scan::open(executor, slot.stage, Piece::Split(input, split), &slot.unwanted_edges()).await;
             lane::run(&slot, part, Intake::Feed(feed)).await

@@ -56,7 +56,7 @@ pub enum Request {
     /// Copy this part of a prepared table, and keep it for the epoch. Gets [`Reply::Yes`] once that is done.
     Adopt { fence: Fence, part: Key, donor: Box<Donor> },
     /// Gets [`Reply::Rows`]: the batches of such a part, after those that the caller has already.
-    Rows { fence: Fence, part: Key, from_batch: usize },
+    Rows { fence: Fence, part: Key, from_batch: usize, haste: Haste },
     /// Gets [`Reply::Yes`] once the worker has done the work before the loop, and if it is a hub, each of its row has.
     Prepared { fence: Fence },
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
@@ -82,6 +82,17 @@ pub struct Donor {
     pub member: Member,
     /// The epoch in which it has them.
     pub fence: Fence,
+    /// How soon it is to give them.
+    pub haste: Haste,
+}
+
+/// Where the giving of rows stands among a worker's jobs for their run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Haste {
+    /// Ahead of the loop's, as the rows can come by no other way. The slowest worker is never idle.
+    Urgent,
+    /// Behind the loop's, as the taker reads them from their source meanwhile. Every version waits for a busy giver.
+    Spare,
 }
 
 /// The answer to a [`Request`].
@@ -157,9 +168,26 @@ pub struct Effort {
     pub busy: Duration,
     /// The same for those passes, each of which serves many versions.
     pub settling: Duration,
+    /// The seconds that each of the newest versions has added to `busy`, in a ring.
+    recent: [f32; Self::RECENT as usize],
 }
 
 impl Effort {
+    /// So many versions are known singly.
+    pub const RECENT: u64 = 16;
+
+    /// One more version has ended, with these totals.
+    pub(crate) fn add_version(&mut self, busy: Duration, settling: Duration) {
+        self.recent[(self.versions % Self::RECENT) as usize] = (busy - self.busy).as_secs_f32();
+        (self.versions, self.busy, self.settling) = (self.versions + 1, busy, settling);
+    }
+
+    /// The seconds of the version that came after so many, if it has ended lately.
+    pub fn seconds_of(&self, earlier: u64) -> Option<f64> {
+        let is_known = earlier < self.versions && self.versions <= earlier + Self::RECENT;
+        is_known.then(|| self.recent[(earlier % Self::RECENT) as usize].into())
+    }
+
     /// The seconds that a version has taken on average, since an earlier reading.
     pub fn per_version_since(self, earlier: Self) -> f64 {
         let busy: Duration = self.busy.saturating_sub(earlier.busy);
