@@ -114,10 +114,10 @@ paths:
     post:
       operationId: control
       summary: "Pauses, resumes or cancels a run. For its owner or an admin."
-      description: No version is saved after a pause or a cancel has been answered. `redeliver` has it delivered from its first version again, to the databases that have lost its progress.
+      description: No version is saved after a pause or a cancel has been answered. `redeliver` has it delivered from its first version again, to the databases that have lost its progress. Only an admin may `prioritize` it, or take that back.
       parameters:
         - $ref: "#/components/parameters/id"
-        - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel, redeliver]}}
+        - {name: control, in: path, required: true, schema: {enum: [pause, resume, cancel, redeliver, prioritize, deprioritize]}}
         - $ref: "#/components/parameters/orders"
         - $ref: "#/components/parameters/command"
         - $ref: "#/components/parameters/meant"
@@ -703,6 +703,7 @@ components:
         orders: {type: integer, description: "How many submissions, deletes and other orders this id has had."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         unconfirmed: {type: boolean, description: "The catalog had no quorum, so this is only the newest that workers have seen."}
+        priority: {type: boolean, description: Whether an admin has let it go before other runs.}
         settings: {type: string, description: "Its parameters, as in `rate=0.5, target=400`. A long line is cut short."}
         parent: {type: [object, "null"], description: "For a fork, the `run` and the `version` that it goes on from."}
     Delivery:
@@ -921,6 +922,11 @@ components:
         reason: {type: [string, "null"], description: "Why it did not, why it is left out all the same, or for whom it keeps old files."}
         draining: {type: boolean}
         drained: {type: boolean, description: Whether it can be stopped.}
+        speed_percent: {type: [integer, "null"], description: "How fast it has lately computed, against the median worker."}
+        slow: {type: boolean, description: Whether that is under 65.}
+        load_percent: {type: [integer, "null"], description: How much of the time its compute threads have lately had work.}
+        resident_bytes: {type: [integer, "null"], description: The size of its process.}
+        memory_bytes: {type: [integer, "null"], description: Its budget.}
     State:
       type: object
       required: [status, versions]

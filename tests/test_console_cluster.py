@@ -6,6 +6,7 @@ import time
 
 from playwright.sync_api import expect
 
+from faults.test_slow_worker import slowed
 from harness import ROOT, Cluster
 from harness.browser import address, card, enter, submit
 from harness.feed import FedRun
@@ -73,3 +74,10 @@ def test_rows_that_a_database_did_not_take_are_told_of(page, tmp_path):
         )
         page.goto(address(cluster, f"runs/{submit(cluster, tmp_path, 3, **workflow)}"))
         expect(page.locator("#heading")).to_contain_text("lacks 3 rows that a trigger dropped")
+
+
+def test_the_overview_names_a_slow_worker(page, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster, slowed((slow := cluster.nodes("worker")[2])["pid"]):
+        page.goto(address(cluster))
+        expect(page.locator(".notice.slow")).to_contain_text(slow["name"])
+        expect(card(page, "Workers").locator("tr", has_text=slow["name"])).to_contain_text(re.compile(r"\d%.* of .*B"))

@@ -34,6 +34,7 @@ def test_metrics_and_logs_follow_a_run_through_a_pause(tmp_path):
         run.advance(3)
         own = [scrape(cluster, "/metrics", worker) for worker in (0, 1)]
         assert sum(metrics["baton_saved_versions_total",] for metrics in own) == 3
+        assert own[0]["baton_compute_seconds_total", "ann"] > 0
         assert own[0]["baton_worker_runs",] == own[0]["baton_worker_joined",] == 1
         assert own[0]["baton_memory_budget_bytes",] == 1 << 30 > own[0]["process_resident_memory_bytes",] > 1 << 20
         assert 819 < (own[0]["baton_certificate_expiry_timestamp_seconds",] - time.time()) / 86400 < 820

@@ -2,7 +2,7 @@
 
 import { get, hasEnded, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
-import { count, parentInWords } from "../lib/format.js";
+import { bytes, count, parentInWords } from "../lib/format.js";
 import { card, duration, empty, phase, progress, table } from "../lib/parts.js";
 import { Place } from "../lib/place.js";
 
@@ -20,7 +20,7 @@ export async function overview({ signal, draw }) {
   let runs, workers, searched, searchedAt;
   const redraw = () =>
     runs &&
-    draw(h("div", workers && downWorkers(workers)), listRuns(runs, redraw), workers && listWorkers(workers, runs));
+    draw(h("div", workers && noticesOf(workers)), listRuns(runs, redraw), workers && listWorkers(workers, runs));
   await Promise.all([
     poll(RUNS_GAP_MS, signal, async () => {
       const newest = await get(["runs"], { limit: MAX_RUNS + 1 }, signal);
@@ -40,10 +40,15 @@ export async function overview({ signal, draw }) {
   ]);
 }
 
-function downWorkers(workers) {
-  const names = workers.filter((worker) => !worker.up && !worker.drained).map((worker) => worker.name);
-  const listed = names.slice(0, NAMED_WORKERS).join(", ") + (names.length > NAMED_WORKERS ? ", …" : "");
-  return names.length > 0 && h("p.notice.outcome.down.now", `${count(names.length, "worker")} down: ${listed}`);
+const stateOf = (worker) => (worker.drained ? "drained" : !worker.up ? "down" : worker.draining ? "draining" : "up");
+
+function noticesOf(workers) {
+  const notice = (state, isSo) => {
+    const names = workers.filter(isSo).map((worker) => worker.name);
+    const listed = names.slice(0, NAMED_WORKERS).join(", ") + (names.length > NAMED_WORKERS ? ", …" : "");
+    return names.length > 0 && h(`p.notice.outcome.${state}.now`, `${count(names.length, "worker")} ${state}: ${listed}`);
+  };
+  return [notice("down", (worker) => stateOf(worker) === "down"), notice("slow", (worker) => worker.slow)];
 }
 
 const reasonOf = (run) =>
@@ -83,7 +88,7 @@ function listRuns(runs, redraw) {
     ["Workflow", (run) => [run.name, run.parent && h("div.quiet", `fork of ${parentInWords(run.parent)}`)]],
     ["Parameters", (run) => run.settings, "prose"],
     ["Owner", (run) => run.owner],
-    ["Phase", phase],
+    ["Phase", (run) => [phase(run), run.priority && !hasEnded(run) && h("div.quiet", "with priority")]],
     ["Saved versions", progress],
     ["Workers", (run) => run.workers.length, "number"],
     ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString()],
@@ -105,17 +110,24 @@ function listRuns(runs, redraw) {
 }
 
 function listWorkers(workers, runs) {
-  const state = (worker) => (worker.drained ? "drained" : !worker.up ? "down" : worker.draining ? "draining" : "up");
+  const isWell = (worker) => stateOf(worker) === "up" && !worker.slow;
+  const percent = (number) => (number === null ? "" : `${number}%`);
+  const speed = ({ speed_percent, slow }) => h(slow ? "strong.slow.now" : "span.now", percent(speed_percent));
+  const memory = ({ resident_bytes, memory_bytes }) =>
+    resident_bytes === null ? "" : h("span.now", `${bytes(resident_bytes)} of ${bytes(memory_bytes)}`);
   const runCounts = new Map();
   for (const name of runs.filter((run) => run.phase === "running").flatMap((run) => run.workers)) {
     runCounts.set(name, (runCounts.get(name) ?? 0) + 1);
   }
   // Among a thousand, those that need looking at come first.
   const byName = new Intl.Collator("en", { numeric: true });
-  const shown = workers.toSorted((a, b) => (state(a) === "up") - (state(b) === "up") || byName.compare(a.name, b.name));
+  const shown = workers.toSorted((a, b) => isWell(a) - isWell(b) || byName.compare(a.name, b.name));
   const columns = [
     ["Worker", (worker) => worker.name],
-    ["State", (worker) => h("span.pill.now", { class: state(worker) }, state(worker))],
+    ["State", (worker) => h("span.pill.now", { class: stateOf(worker) }, stateOf(worker))],
+    ["Speed", speed, "number"],
+    ["Load", (worker) => h("span.now", percent(worker.load_percent)), "number"],
+    ["Memory", memory, "number"],
     ["Machine", (worker) => worker.machine],
     ["Host", (worker) => worker.host],
     ["Address", (worker) => worker.address],

@@ -8,7 +8,7 @@ import threading
 import time
 
 import oracle
-from harness import Cluster, wait_for
+from harness import Cluster, baton, wait_for
 from harness.data import write_data
 
 from .fleet import Fleet
@@ -103,3 +103,18 @@ def test_splits_that_stay_where_they_are_read_move_too_and_are_not_read_again(tm
         fleet.command("results", run, "--out", tmp_path / "got", check=False)
     oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
     oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+def test_the_list_of_workers_names_the_slow_one(tmp_path):
+    with Cluster(tmp_path, 3, "--memory", "1GiB") as cluster:
+        asked, slow, _ = cluster.nodes("worker")
+
+        def is_named():
+            lines = baton("status", "--workers", "--cluster", asked["address"]).stdout.splitlines()
+            return next((line for line in lines if slow["name"] in line and "it is slow" in line), None)
+
+        with slowed(slow["pid"]):
+            row = wait_for("its name", is_named)
+        speed, load, resident = map(int, re.search(r"(\d+)% +(\d+)% +(\d+)/1024 MiB", row).groups())
+        assert speed < 65 and load == 0 and 0 < resident < 1024
+        wait_for("it to recover", lambda: not is_named())

@@ -41,6 +41,7 @@ impl<C: Catalog + 'static> Checked<C> {
 impl<C: Catalog + 'static> Catalog for Checked<C> {
     async fn read(&self, ranges: &[Range]) -> Result<Vec<Vec<Entry>>, Unavailable> {
         assert!(ranges.len() <= MAX_OPERATIONS, "a read has too many ranges");
+        tracing::trace!(key = ranges.first().map(|range| &range.start), ranges = ranges.len(), "reading the catalog");
         self.client.read(ranges).await
     }
 

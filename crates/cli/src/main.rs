@@ -94,6 +94,8 @@ enum Command {
     Resume(control::OrderArgs),
     /// End a run at a saved version; what it released stays
     Cancel(control::OrderArgs),
+    /// Let a run go before the others (for admins)
+    Prioritize(control::PriorityArgs),
     /// Deliver a run from its first version again, to a database that has lost its rows and its progress
     Redeliver(control::OrderArgs),
     /// Remove a run, or all old ones, and all that they released
@@ -191,6 +193,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Pause(args) => block_on(control::control(args, Control::Pause, format)),
         Command::Resume(args) => block_on(control::control(args, Control::Resume, format)),
         Command::Cancel(args) => block_on(control::control(args, Control::Cancel, format)),
+        Command::Prioritize(args) => block_on(control::prioritize(args, format)),
         Command::Redeliver(args) => block_on(control::control(args, Control::Redeliver, format)),
         Command::Delete(args) => block_on(delete::delete(args, format)),
         Command::Up(args) => block_on(up::up(args, format)),

@@ -176,6 +176,8 @@ impl Client {
             Control::Resume => "resume",
             Control::Cancel => "cancel",
             Control::Redeliver => "redeliver",
+            Control::Prioritize => "prioritize",
+            Control::Deprioritize => "deprioritize",
         };
         let run = self.meant(id, uid).await?;
         self.order(&run, || Request::new(Method::POST, &["v1", "runs", id, verb])).await

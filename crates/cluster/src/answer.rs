@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use crate::{
     canvass::sent,
     cluster::Cluster,
-    message::{Reply, Request},
+    message::{Reply, Request, Vitals},
     mirrors::{
         layout::RUNS,
         message::{MirrorReply, MirrorRequest},
@@ -19,6 +19,8 @@ use crate::{
 
 /// How long a [`Request::Watch`] is held.
 const WATCH_TIME: Duration = Duration::from_secs(1);
+/// One interruption says nothing.
+const SPEED_PROBES: usize = 3;
 
 /// What the rest of the worker adds to the answer to a health check.
 pub struct Health {
@@ -48,6 +50,7 @@ impl Cluster {
                 let is_roomy = fleet.host.disk.space().await.is_none_or(|it| it.free_bytes > it.size_bytes / 8);
                 yes_or_no(is_roomy || partial_partitions::can_keep_files(fleet).await)
             }
+            Request::Vitals => Reply::Vitals(self.vitals()),
             Request::HasLevel { level } => yes_or_no(level <= crate::feature_level::own_level()),
             Request::Refresh => yes_or_no(fleet.refresh().await.is_ok()),
             Request::Members => fleet.refresh().await.map_or(Reply::No, |members| Reply::Members(members.to_vec())),
@@ -68,11 +71,13 @@ impl Cluster {
                 .await
                 .map_or(Reply::No, |it| Reply::Records { newest: it.record.as_ref().map(sent), confirmed: None }),
             Request::Watch { id, sequence } => yes_or_no(timeout(WATCH_TIME, seen.watch(&id, sequence)).await.is_ok()),
-            // Nor may others count on the copies that it has, or two that drain could each leave a file to the other.
+            // Nor may others count on the copies that it has, or two that leave could each leave a file to the other.
             Request::LocalStore(request)
-                if fleet.is_draining() && !matches!(request, baton_store::Request::Get { .. }) =>
+                if !fleet.keeps_files() && !matches!(request, baton_store::Request::Get { .. }) =>
             {
-                Reply::LocalStore(baton_store::Reply::Failed("it is being drained".into()))
+                Reply::LocalStore(baton_store::Reply::Failed(
+                    if fleet.is_draining() { "it is being drained" } else { "it is stopping" }.into(),
+                ))
             }
             Request::LocalStore(request) => {
                 if let baton_store::Request::Put { run, .. } = &request {
@@ -94,6 +99,17 @@ impl Cluster {
                 }
                 self.membership.follower.local.take(*batch).await
             }
+        }
+    }
+
+    fn vitals(&self) -> Vitals {
+        let runtime = &self.fleet.host.runtime;
+        let (pulse, quickest) = (runtime.pulse(), (0..SPEED_PROBES).map(|_| runtime.speed_probe()).min());
+        Vitals {
+            probe_time: quickest.unwrap_or_default().max(Duration::from_nanos(1)).div_f64(pulse.share()),
+            load: pulse.load,
+            resident_bytes: runtime.resident_bytes(),
+            budget_bytes: self.memory_bytes,
         }
     }
 

@@ -34,6 +34,7 @@ pub struct Cluster {
     pub local_store: Arc<LocalStore>,
     /// Those on all workers.
     pub store: Store,
+    pub(crate) memory_bytes: u64,
     pub(crate) renewals: Renewals,
     pub(crate) orphans: Orphans,
     pub(crate) old_files: OldFiles,
@@ -82,7 +83,18 @@ impl Cluster {
         let room = Room::new(registry.clone(), catalog_bytes);
         let submissions = Arc::new(SubmissionStore::new(registry.clone(), store.clone(), room));
         let (renewals, orphans, old_files) = (Renewals::new(), Orphans::default(), OldFiles::default());
-        Arc::new(Self { fleet, membership, registry, submissions, local_store, store, renewals, orphans, old_files })
+        Arc::new(Self {
+            fleet,
+            membership,
+            registry,
+            submissions,
+            local_store,
+            store,
+            memory_bytes,
+            renewals,
+            orphans,
+            old_files,
+        })
     }
 
     /// Whether this worker's files may be those of runs that the catalog [has lost](crate::rescue).

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -88,6 +88,10 @@ pub struct Fleet {
     /// It stays set: once this worker has said that it may be stopped, an old list must not make it take files again.
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
+    /// Whether it is about to end, so that no one may count on its copies.
+    is_store_closed: AtomicBool,
+    /// See [`Member::retires_at_size`].
+    retires_at_size: OnceLock<usize>,
     /// Whether it has handed everything over.
     is_leaving: AtomicBool,
     /// Whether it has been listed as having left, though it had not.
@@ -152,6 +156,8 @@ impl Fleet {
             unfit: Shared::default(),
             is_draining: false.into(),
             is_stopping: false.into(),
+            is_store_closed: false.into(),
+            retires_at_size: OnceLock::new(),
             is_leaving: false.into(),
             was_struck_off: false.into(),
             must_enrol: Shared::default(),
@@ -402,13 +408,14 @@ impl Fleet {
             failures: self.backoff.lock().to_list(self.started.elapsed(), &self.me.machine),
             draining: self.is_draining() || listed.as_ref().is_some_and(|listed| self.is_asked_to_drain(listed)),
             gone: self.is_leaving(),
+            retires_at_size: self.retires_at_size.get().copied(),
             ..self.me.clone()
         };
         if listed.as_ref() != Some(&me) {
             self.was_struck_off.fetch_or(listed.as_ref().is_some_and(Member::has_left), Relaxed);
             let outcome = self.register(&me).await;
-            self.must_enrol
-                .update(|must| *must |= listed.is_none_or(|it| Member { failures: me.failures, ..it } != me));
+            let is_news = |it| Member { failures: me.failures, retires_at_size: me.retires_at_size, ..it } != me;
+            self.must_enrol.update(|must| *must |= listed.is_none_or(is_news));
             return outcome;
         }
         Ok(())
@@ -481,6 +488,21 @@ impl Fleet {
     /// This process is about to end, so no new epoch should have it. Unlike one that drains, it keeps its files.
     pub fn begin_to_stop(&self) {
         self.is_stopping.store(true, Relaxed);
+    }
+
+    pub(crate) fn close_store(&self) {
+        self.is_store_closed.store(true, Relaxed);
+    }
+
+    /// Whether it takes files, and others may count on those that it has.
+    pub(crate) fn keeps_files(&self) -> bool {
+        !self.is_draining() && !self.is_store_closed.load(Relaxed)
+    }
+
+    /// Lists this worker as stopped. See [`Member::retires_at_size`].
+    pub(crate) async fn note_stop(&self, size: usize) -> Result<(), Unavailable> {
+        self.retires_at_size.get_or_init(|| size);
+        self.stay_registered().await
     }
 
     /// Whether this worker neither drains nor stops.

@@ -13,7 +13,7 @@
 //! | `registry`, `seen`, `event_log` | the runs' records in the catalog, and in memory; the log of changes |
 //! | `index`, `lists` | which runs are active, and in what order all are listed; reading many records |
 //! | `canvass` | what can be said of a run without the catalog |
-//! | `membership`, `identity`, `drains` | which cluster this worker belongs to; who may leave it |
+//! | `membership`, `identity`, `drains`, `retirement` | which cluster this worker belongs to; who may leave it; who has been replaced |
 //! | `site`, `restoration`, `backup_pins` | whether the cluster is a copy, or restored; the files that backups are copying |
 //! | `feature_level`, `one_stop` | how neighbouring releases work together; the upgrade from those before 0.2.0 |
 //! | `submissions`, `run_errors`, `crash_log`, `revocations`, `restrictions` | what else is kept durably |
@@ -51,6 +51,7 @@ mod repair;
 mod rescue;
 mod restoration;
 mod restrictions;
+mod retirement;
 mod revocations;
 mod roll_call;
 mod room;
@@ -72,7 +73,7 @@ pub use crate::{
     fleet::{Fleet, machines},
     lists::Cursor,
     membership::Membership,
-    message::{Reply, Request},
+    message::{Reply, Request, Vitals},
     mirrors::{
         copy::inspect_mirror,
         layout::MIRRORED,
@@ -99,6 +100,7 @@ impl Cluster {
         host.spawn(membership.follower.clone().run());
         host.spawn(mirrors::join::run(membership.follower.clone(), membership.has_joined.clone()));
         host.spawn(mirrors::silence::run(fleet.clone(), registry.confirmer.clone()));
+        host.spawn(retirement::run(self.clone()));
         host.spawn(rescue::run(self.clone()));
         host.spawn(repair::watch_disk(self.clone()));
         host.spawn(repair::run(self.clone()));

@@ -51,6 +51,8 @@ pub enum Request {
     Process,
     /// Gets [`Reply::No`] from a worker whose disk is too full to take a file.
     HasRoom,
+    /// Gets [`Reply::Vitals`].
+    Vitals,
 }
 
 /// The answer to a [`Request`].
@@ -90,6 +92,21 @@ pub enum Reply {
     Members(Vec<Member>),
     /// The worker as it would list itself.
     Process(Box<Member>),
+    /// How it fares.
+    Vitals(Vitals),
+}
+
+/// How a worker has fared in the last seconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// How long the speed probe takes it, with the time for which it is kept from the processor.
+    pub probe_time: Duration,
+    /// The part of its compute threads' time for which they had jobs.
+    pub load: f64,
+    /// The size of its process.
+    pub resident_bytes: Option<u64>,
+    /// What that may be.
+    pub budget_bytes: u64,
 }
 
 impl Rpc for Request {

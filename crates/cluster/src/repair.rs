@@ -142,7 +142,7 @@ impl Scrub {
 /// Repair passes over suspects, so those that are back must be cleared.
 async fn recheck_suspects(cluster: &Cluster) {
     let members = cluster.fleet.known();
-    let suspects = members.iter().filter(|member| cluster.fleet.is_suspect(member));
+    let suspects = members.iter().filter(|member| !member.is_replaced() && cluster.fleet.is_suspect(member));
     join_all(suspects.map(|member| cluster.fleet.is_available(member)).collect::<Vec<_>>()).await;
 }
 
@@ -201,33 +201,50 @@ fn may_be_needed(record: &RunRecord, file: &FileName) -> bool {
 /// Gives whether any copy was lacking.
 async fn repair(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
     let mut has_too_few = false;
-    let is_deleted = |record: Arc<RunRecord>| record.run > *run || (record.run == *run && record.is_deleted());
-    let (registry, id) = (&cluster.registry, &run.id);
-    let is_wanted = async {
-        let _ = timeout(PAUSE, registry.get(id)).await;
-        !registry.seen.confirmed(id).is_some_and(is_deleted)
-    };
-    let is_wanted = is_wanted.boxed().shared();
-    let (irreplaceable, others): (Vec<_>, Vec<_>) = files.iter().copied().partition(FileName::is_irreplaceable);
-    let groups = others.chunk_by(|a, b| a.group == b.group).chain([&irreplaceable[..]]);
+    let is_wanted = is_wanted(cluster, run).boxed().shared();
     let term = if cluster.fleet.is_draining() { term_that_lacks_nothing(cluster).await } else { None };
-    for group in Vec::from_iter(groups.filter(|group| !group.is_empty())) {
+    for (group, needed) in groups(cluster, run, files) {
         // Asked first: had this worker learnt of it halfway, it might have counted its own copy.
         let purpose = if cluster.fleet.is_draining() { Purpose::Handover } else { Purpose::Upkeep };
-        let needed = match registry.seen.confirmed(id).is_some_and(|record| record.is_of_other_edition()) {
-            true => cluster.store.irreplaceable_copies(),
-            false => cluster.store.needed_copies(&group[0]),
-        };
-        let machines = cluster.store.repair(run, (group, needed), purpose, is_wanted.clone()).await;
+        let machines = cluster.store.repair(run, (&group, needed), purpose, is_wanted.clone()).await;
         has_too_few |= machines < needed;
         let is_handed_over = machines >= needed && term.is_some();
         if is_handed_over && term_that_lacks_nothing(cluster).await == term {
-            for file in group {
+            for file in &group {
                 cluster.local_store.remove(run, file).await;
             }
         }
     }
     has_too_few || is_wanted.peek().is_some()
+}
+
+/// For a worker that stops: whether these files would be durable without its machine, once it has copied them where they lack.
+pub(crate) async fn secure_elsewhere(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> bool {
+    let is_wanted = is_wanted(cluster, run).boxed().shared();
+    for (group, needed) in groups(cluster, run, files) {
+        if cluster.store.repair(run, (&group, needed), Purpose::Stop, is_wanted.clone()).await < needed {
+            return is_wanted.peek() == Some(&false);
+        }
+    }
+    true
+}
+
+async fn is_wanted(Cluster { registry, .. }: &Cluster, run: &RunKey) -> bool {
+    let is_deleted = |record: Arc<RunRecord>| record.run > *run || (record.run == *run && record.is_deleted());
+    let _ = timeout(PAUSE, registry.get(&run.id)).await;
+    !registry.seen.confirmed(&run.id).is_some_and(is_deleted)
+}
+
+/// The files that go to the same machines, and on how many they are durable.
+fn groups(cluster: &Cluster, run: &RunKey, files: &[FileName]) -> Vec<(Vec<FileName>, usize)> {
+    let (irreplaceable, others): (Vec<_>, Vec<_>) = files.iter().copied().partition(FileName::is_irreplaceable);
+    let groups = others.chunk_by(|a, b| a.group == b.group).chain([&irreplaceable[..]]);
+    let is_of_other_edition = cluster.registry.seen.confirmed(&run.id).is_some_and(|it| it.is_of_other_edition());
+    let needed = |file| match is_of_other_edition {
+        true => cluster.store.irreplaceable_copies(),
+        false => cluster.store.needed_copies(file),
+    };
+    groups.filter_map(|group| Some((group.to_vec(), needed(group.first()?)))).collect()
 }
 
 /// The catalog's term, unless it cannot be read or has lost what this disk has. A handover must begin and end in one such term.

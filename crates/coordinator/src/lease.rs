@@ -125,6 +125,7 @@ impl Lease {
             change(&mut record);
             record.enforce(&self.service.quota);
             if let Ok(Some(written)) = registry.swap(&entry, record.clone()).await {
+                self.reservation.note_priority(record.has_priority);
                 *self.record.lock() = written.record.clone().unwrap_or(record);
                 (*entry, *self.counted_to.lock()) = (written, now);
                 return Ok(());

@@ -308,6 +308,7 @@ fn a_run_that_a_full_report_leaves_out_gets_its_number_from_the_database() {
         orders: 1,
         deliveries: vec![destination.unreported()],
         unconfirmed: false,
+        priority: false,
         settings: String::new(),
         parent: None,
     };

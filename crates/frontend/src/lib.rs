@@ -55,7 +55,7 @@ mod workers;
 use std::sync::Arc;
 
 use baton_catalog::{Catalog, Unavailable};
-use baton_cluster::{Entry, Fleet, Membership, Registry, SubmissionStore};
+use baton_cluster::{Cluster, Entry, Fleet, Membership, Registry, SubmissionStore};
 use baton_coordinator::CoordinatorService;
 use baton_inputs::Inputs;
 use baton_protocol::{access::Clearance, record::RunRecord, view::Refusal};
@@ -110,6 +110,8 @@ pub type Permission = dyn Fn() -> BoxFuture<'static, Result<(), Refusal>> + Send
 pub struct Parts {
     /// For the reports on deliveries.
     pub catalog: Arc<dyn Catalog>,
+    /// This worker as a member, for when it stops.
+    pub cluster: Arc<Cluster>,
     /// The members.
     pub fleet: Arc<Fleet>,
     /// This worker's place among them.

@@ -1,6 +1,6 @@
 //! What a worker can tell its operator of itself, at once and without asking anyone.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use baton_connectors::{S3Traffic, s3_traffic};
 use baton_runtime::CacheMetrics;
@@ -22,6 +22,8 @@ pub struct WorkerMetrics {
     pub executors: usize,
     /// Those for which it prepares rows, beside their present epochs.
     pub standbys: usize,
+    /// By owner, for how long runs have had its compute threads.
+    pub compute_times: BTreeMap<String, Duration>,
     /// Its memory budget.
     pub memory_bytes: u64,
     /// The part of that which is for rows at rest.
@@ -55,6 +57,7 @@ impl Worker {
             is_draining: parts.fleet.is_draining(),
             executors: executors.len() - standbys,
             standbys,
+            compute_times: parts.executors.compute_times.lock().clone(),
             memory_bytes: parts.executors.memory.budget_bytes,
             table_bytes: parts.executors.memory.table_bytes(),
             held_bytes: parts.executors.memory.held_bytes(),

@@ -104,12 +104,15 @@ impl Worker {
         Ok(roles.max().unwrap_or(at_rest))
     }
 
-    /// Pauses, resumes or cancels a run. No version is saved after a pause or a cancel has returned.
+    /// Pauses, resumes or cancels a run, or changes its priority. No version is saved after a pause or a cancel has returned.
     pub async fn control(&self, id: &str, control: Control, mut terms: Terms) -> Result<RunStatus, Refusal> {
         if control == Control::Redeliver {
             return self.redeliver(id, terms).await;
         }
         let is_admin = terms.owner.is_none();
+        if matches!(control, Control::Prioritize | Control::Deprioritize) && !is_admin {
+            return Err(Refusal::Forbidden("only an admin may change a run's priority".into()));
+        }
         let is_released = control == Control::Resume && self.release_delivery(id, &mut terms).await?;
         let change = |record: &mut RunRecord| {
             if control == Control::Resume && record.is_over_quota() && !is_admin {

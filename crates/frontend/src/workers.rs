@@ -19,10 +19,27 @@ const AWAITS_RESCUE: &str = "it keeps its files until a worker returns with the 
 
 /// The time for an epoch to arrive that has just chosen this worker.
 const ARRIVAL_TIME: Duration = Duration::from_millis(100);
+/// What a worker that stops has for its files, however long its runs have taken.
+const LEAST_COPYING_TIME: Duration = Duration::from_secs(3);
+/// A worker is called slow below this percentage of the usual speed.
+const SLOW_PERCENT: u32 = 65;
 
 impl Worker {
-    /// Takes no new work, and returns when its runs have ended or moved on, or it has waited long enough.
+    /// Takes no new work, and returns when its runs and its files have moved on, or it has waited long enough.
     pub async fn prepare_to_stop(&self) {
+        let began = Instant::now();
+        self.await_runs().await;
+        if !self.parts.fleet.is_draining() {
+            let time_left = USUAL_STAY.saturating_sub(began.elapsed()).max(LEAST_COPYING_TIME);
+            if timeout(time_left, self.parts.cluster.make_replaceable()).await != Ok(true) {
+                tracing::info!(
+                    "not all of its files are known to be elsewhere, so it stays a member until it is forgotten"
+                );
+            }
+        }
+    }
+
+    async fn await_runs(&self) {
         self.parts.fleet.begin_to_stop();
         tracing::info!("worker stops, once its runs have ended or moved on");
         let (executors, began) = (&self.parts.executors, Instant::now());
@@ -117,11 +134,12 @@ impl Worker {
         Ok(present.map(|it| WorkerAddress { host: it.host.clone(), address: it.address.clone() }).collect())
     }
 
-    /// Every worker, by name.
+    /// Every worker that has not been replaced, by name.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Refusal> {
         let fleet = &self.parts.fleet;
-        let mut members = fleet.refresh().await.map_err(unavailable)?;
+        let mut listed = fleet.refresh().await.map_err(unavailable)?;
         loop {
+            let members = Vec::from_iter(listed.iter().filter(|member| !member.is_replaced()).cloned());
             let workers = self.ping_all(&members).await;
             if !workers.iter().any(|worker| worker.drained) {
                 return Ok(workers);
@@ -133,7 +151,7 @@ impl Worker {
             if members.iter().zip(&workers).all(|(member, worker)| !worker.drained || is_same_process(member)) {
                 return Ok(workers);
             }
-            members = now;
+            listed = now;
         }
     }
 
@@ -142,12 +160,22 @@ impl Worker {
         let ask = |member| async move {
             let reply = fleet.call(member, &Request::Ping).await;
             let has_disk = matches!(reply, Ok(Reply::Alive { has_stalled_disk: false, .. }));
-            (reply, has_disk && matches!(fleet.call(member, &Request::HasRoom).await, Ok(Reply::No)))
+            let is_full = has_disk && matches!(fleet.call(member, &Request::HasRoom).await, Ok(Reply::No));
+            let vitals = if reply.is_ok() { fleet.call(member, &Request::Vitals).await.ok() } else { None };
+            (reply, is_full, if let Some(Reply::Vitals(vitals)) = vitals { Some(vitals) } else { None })
         };
         let replies = join_all(Vec::from_iter(members.iter().map(ask))).await;
         let mut workers = Vec::new();
-        for (member, (reply, is_full)) in members.iter().cloned().zip(replies) {
+        let mut times = Vec::from_iter(replies.iter().filter_map(|(.., vitals)| Some(vitals.as_ref()?.probe_time)));
+        times.sort_unstable();
+        for (member, (reply, is_full, vitals)) in members.iter().cloned().zip(replies) {
+            let speed_percent = vitals.map(|it| percent(times[(times.len() - 1) / 2].div_duration_f64(it.probe_time)));
             workers.push(WorkerStatus {
+                speed_percent,
+                slow: speed_percent.is_some_and(|speed| speed < SLOW_PERCENT),
+                load_percent: vitals.map(|it| percent(it.load)),
+                resident_bytes: vitals.and_then(|it| it.resident_bytes),
+                memory_bytes: vitals.map(|it| it.budget_bytes),
                 up: matches!(reply, Ok(Reply::Alive { .. })),
                 drained: matches!(reply, Ok(Reply::Alive { draining: true, idle: true, .. })),
                 version: if let Ok(Reply::Alive { version, .. }) = &reply { Some(version.clone()) } else { None },
@@ -220,4 +248,8 @@ impl Worker {
         let life = self.parts.fleet.life_of(name).await.map_err(unavailable)?;
         if life == meant { Ok(()) } else { Err(Refusal::Outdated(life)) }
     }
+}
+
+fn percent(part: f64) -> u32 {
+    (100.0 * part).round() as u32
 }

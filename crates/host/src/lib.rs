@@ -14,6 +14,7 @@ mod naming;
 mod pending_name;
 mod pool;
 mod port;
+mod pulse;
 mod reads;
 mod real;
 mod reserve;
@@ -41,6 +42,7 @@ pub use crate::{
     disk::claim_folder,
     pool::while_others_compute,
     port::{PortLimits, Slot, accept_all, make_room_for_sockets, owner},
+    pulse::Pulse,
     resident::resident_bytes,
     shared::Shared,
     tcp::listen,
@@ -166,6 +168,10 @@ pub trait Runtime: Send + Sync {
     fn is_at_work(&self, tag: u64) -> bool;
     /// Times a piece of work that is the same on every machine, and takes about a tenth of a millisecond.
     fn speed_probe(&self) -> Duration;
+    /// How much of the processor the process has lately got, and used.
+    fn pulse(&self) -> Pulse {
+        Pulse::default()
+    }
     /// How many compute threads there are.
     fn threads(&self) -> usize;
     /// How much memory the process really has, if the system tells.

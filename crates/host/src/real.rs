@@ -13,7 +13,8 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::{net::TcpListener, runtime::Handle, sync::mpsc};
 
 use crate::{
-    Host, Runtime, Slot, Socket, Turn, build_id, crash, disk::Folder, idle, pool::Pool, resident, tcp::Tcp, watched,
+    Host, Pulse, Runtime, Slot, Socket, Turn, build_id, crash, disk::Folder, idle, pool::Pool, resident, tcp::Tcp,
+    watched,
 };
 
 /// The speed probe sorts this many numbers.
@@ -92,6 +93,10 @@ impl Runtime for Threads {
         numbers.sort_unstable();
         std::hint::black_box(numbers);
         began.elapsed()
+    }
+
+    fn pulse(&self) -> Pulse {
+        self.pool.pulse()
     }
 
     fn threads(&self) -> usize {

@@ -83,6 +83,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
         gone: false,
         silent: false,
         spare_machines: config.spare_machines,
+        retires_at_size: None,
     };
     let dispatcher = Arc::new(Dispatcher::default());
     let peers = Peers::start(host.clone(), peer_id(&me.name, &me.address), dispatcher.clone());
@@ -125,6 +126,7 @@ pub fn start(config: Config, host: Host, catalog: Arc<dyn Catalog>) -> Worker {
     });
     let worker = Worker::new(Parts {
         catalog,
+        cluster: cluster.clone(),
         fleet: fleet.clone(),
         membership: cluster.membership.clone(),
         registry: registry.clone(),

@@ -171,6 +171,7 @@ mod tests {
             amendments: Amendments { earlier: Some(DIGEST), recent: vec![amendment; MAX_RECENT_AMENDMENTS] },
             refreshes: Some(file),
             held: false,
+            has_priority: true,
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {
                 time: std::time::Duration::MAX,

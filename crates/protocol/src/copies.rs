@@ -58,12 +58,21 @@ pub struct Member {
     /// How many machines it was told may stay dead after a power cut.
     #[serde(default)]
     pub spare_machines: Option<usize>,
+    /// Set by a process that has stopped in good order, with all its files on other machines. It is listed as gone
+    /// whenever so many workers are up without it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retires_at_size: Option<usize>,
 }
 
 impl Member {
     /// Those that have left stay listed, and may far outnumber the others. They are no mirrors, and do not count toward the fleet's size.
     pub fn has_left(&self) -> bool {
         self.gone || self.silent
+    }
+
+    /// Whether it has stopped, and others have taken its place.
+    pub fn is_replaced(&self) -> bool {
+        self.gone && self.retires_at_size.is_some()
     }
 
     /// The entry that replaces the `listed` one. It keeps the failures, which are one more if that is of an earlier process,
@@ -166,6 +175,7 @@ pub(crate) mod tests {
             gone: false,
             silent: false,
             spare_machines: None,
+            retires_at_size: None,
         };
         machines.chars().enumerate().map(member).collect()
     }

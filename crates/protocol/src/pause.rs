@@ -150,7 +150,7 @@ impl RunRecord {
     pub fn demand(&self, estimate: &Demand) -> Demand {
         let done = if estimate.work.horizon == Horizon::Batch { 0 } else { self.reached_version() };
         let work = estimate.work.after(done, self.last_version().saturating_sub(self.reached_version()));
-        let demand = Demand { work, ..estimate.clone() };
+        let demand = Demand { work, has_priority: self.has_priority, ..estimate.clone() };
         let Some(bytes) = self.needed_bytes else { return demand };
         // Runs with the same tables would be taken to share that memory.
         Demand { bytes: bytes.max(demand.bytes), tables: demand.tables.then(self.facts.submission), ..demand }

@@ -93,6 +93,9 @@ pub struct RunRecord {
     pub refreshes: Option<FileName>,
     /// A user or a [`Halt`] has paused it, so it does not resume by itself.
     pub held: bool,
+    /// Whether an admin has let it go before other runs.
+    #[serde(default)]
+    pub has_priority: bool,
     /// Why the cluster has stopped it, if it has.
     #[serde(default)]
     pub halt: Option<Halt>,
@@ -253,6 +256,7 @@ impl RunRecord {
             amendments: Amendments::default(),
             refreshes: None,
             held: false,
+            has_priority: false,
             halt: None,
             usage: Usage::default(),
             suspicion: Suspicion::default(),
@@ -430,6 +434,10 @@ impl RunRecord {
             Control::Pause if self.halt.is_some() && self.held => return Ok(()),
             Control::Cancel if self.phase == Phase::Cancelled => return Ok(()),
             _ if self.phase.has_ended() => return Err(Refusal::Invalid(format!("run {} has ended", self.run.id))),
+            Control::Prioritize | Control::Deprioritize => {
+                self.has_priority = control == Control::Prioritize;
+                return Ok(());
+            }
             Control::Resume if !self.held && self.pause.is_none() => return Ok(()),
             Control::Resume => (Phase::Queued, Some(Reason::new(Code::Starting, "resumed, and looking for workers"))),
             Control::Pause => {
@@ -530,6 +538,7 @@ impl RunRecord {
             orders: self.orders,
             deliveries: self.facts.destinations.iter().map(Destination::unreported).collect(),
             unconfirmed: false,
+            priority: self.has_priority,
             settings: self.facts.settings.to_string(),
             parent: self.facts.parent.clone(),
         }

@@ -176,6 +176,9 @@ pub struct RunStatus {
     pub deliveries: Vec<Delivery>,
     /// Set if the catalog had no quorum, so that this is only the newest that the workers in reach have seen.
     pub unconfirmed: bool,
+    /// Whether an admin has let it go before other runs.
+    #[serde(default)]
+    pub priority: bool,
     /// Its parameters, as in `rate=0.5, target=400`. A long line is cut short.
     pub settings: String,
     /// The run that it is a fork of.
@@ -227,6 +230,21 @@ pub struct WorkerStatus {
     pub draining: bool,
     /// Whether it has done so, and can be stopped.
     pub drained: bool,
+    /// How fast it has lately computed, against the median worker.
+    #[serde(default)]
+    pub speed_percent: Option<u32>,
+    /// Whether that is so little as to hold runs up.
+    #[serde(default)]
+    pub slow: bool,
+    /// How much of the time its compute threads have lately had work.
+    #[serde(default)]
+    pub load_percent: Option<u32>,
+    /// The size of its process.
+    #[serde(default)]
+    pub resident_bytes: Option<u64>,
+    /// Its budget.
+    #[serde(default)]
+    pub memory_bytes: Option<u64>,
 }
 
 impl WorkerStatus {
@@ -271,6 +289,10 @@ pub enum Control {
     Cancel,
     /// Deliver from the first version again, to the databases that have lost their mark of its progress.
     Redeliver,
+    /// Go before the runs that have no priority. Only an admin may ask for it.
+    Prioritize,
+    /// Take that back.
+    Deprioritize,
 }
 
 /// A request to stop honouring someone's tokens.

@@ -46,6 +46,8 @@ pub struct Executors {
     pub traces: bool,
     /// The rows of sinks in the ranges that this worker has sorted.
     pub sorted_sink_rows: AtomicU64,
+    /// By owner, for how long runs have had this worker's compute threads.
+    pub compute_times: Mutex<BTreeMap<String, Duration>>,
     pub(crate) host: Host,
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) registry: Arc<Registry>,
@@ -79,6 +81,7 @@ impl Executors {
         let (host, memory, (meters, isolation, running, orphans, sorted_sink_rows)) =
             (fleet.host.clone(), Arc::new(memory), Default::default());
         Arc::new(Self {
+            compute_times: Mutex::default(),
             planning: Mutex::default(),
             left: Mutex::default(),
             memory,

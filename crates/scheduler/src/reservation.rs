@@ -35,10 +35,11 @@ pub async fn queue_up(
     demand: &Demand,
 ) -> Result<Option<(Placement, String)>, Unavailable> {
     let (arrived, epoch) = (Instant::now(), record.epoch + 1);
-    let after = |waited| application(fleet, record, epoch, demand, Standing::Waiting(waited));
+    let mut demand = demand.clone();
     let mut may_hedge = !demand.is_large(fleet.size(), fleet.me.table_bytes);
     loop {
         let asked = Instant::now();
+        let after = |waited| application(fleet, record, epoch, &demand, Standing::Waiting(waited));
         let verdict = match std::mem::take(&mut may_hedge) {
             true => apply_hedged(fleet, after(Duration::ZERO)).await,
             false => apply(fleet, after(arrived.elapsed())).await,
@@ -56,7 +57,7 @@ pub async fn queue_up(
                 now.go_back_to_queue();
                 registry.swap(&entry, now).await?;
             }
-            Some(now) if now.run == record.run && now.wants_coordinator() => {}
+            Some(now) if now.run == record.run && now.wants_coordinator() => demand.has_priority = now.has_priority,
             _ => {
                 ask_scheduler(fleet, &Request::Leave { run: record.run.clone(), epoch }).await;
                 return Ok(None);
@@ -94,7 +95,7 @@ impl Reservation {
     pub fn keep(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand, placement: Placement) -> Self {
         let standing = Standing::Running { placement, is_prepared: false };
         let application = application(fleet, record, record.epoch + 1, demand, standing);
-        let outlook = Outlook { admitted: 1, backlog: demand.work.total(), ..Outlook::default() };
+        let outlook = Outlook { admitted: 1, backlog: demand.ranked_work(), ..Outlook::default() };
         let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, outlook }));
         fleet.host.spawn(renew(fleet.clone(), lease.clone()));
         Self(lease)
@@ -120,6 +121,11 @@ impl Reservation {
     /// Tells the scheduler what the run has left to do.
     pub fn note_work(&self, work: Work) {
         self.0.update(|lease| lease.application.demand.work = work);
+    }
+
+    /// And whether an admin has let it go first.
+    pub fn note_priority(&self, has_priority: bool) {
+        self.0.update(|lease| lease.application.demand.has_priority = has_priority);
     }
 
     /// Where the run stands among the others.
@@ -170,7 +176,7 @@ async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
 
 /// Whether the scheduler should hear of a change before the next renewal.
 fn is_news(told: &Application, now: &Application) -> bool {
-    let (before, left) = (told.demand.work.total(), now.demand.work.total());
+    let (before, left) = (told.demand.ranked_work(), now.demand.ranked_work());
     (told.epoch, &told.standing) != (now.epoch, &now.standing) || before.abs_diff(left) > before.min(left) / 2
 }
 

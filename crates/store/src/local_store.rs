@@ -79,7 +79,7 @@ pub struct Holding {
 /// See the module.
 pub struct LocalStore {
     host: Host,
-    machine: String,
+    pub(crate) machine: String,
     known: Mutex<Inventory>,
     most_writing_bytes: usize,
     writing_bytes: Semaphore,

@@ -36,12 +36,14 @@ pub enum Purpose {
     Upkeep,
     /// It is about to remove them, so the others must read theirs first. Damage may not have been found yet.
     Handover,
+    /// Its machine may not come back, so only the copies on others count. It keeps its own, so they need no spare one.
+    Stop,
 }
 
 impl Purpose {
     fn patience(self) -> Duration {
         match self {
-            Self::Upkeep => PATIENCE,
+            Self::Upkeep | Self::Stop => PATIENCE,
             Self::Handover => LONG_PATIENCE,
         }
     }
@@ -62,9 +64,10 @@ impl Store {
         let (mut machines, mut complete, mut awaited) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for member in replicas(&members, run, names[0].group) {
             let taken = if complete.len() < needed { machines.len() } else { machines.union(&awaited).count() };
-            if taken > needed || member.draining {
+            let is_lost_too = purpose == Purpose::Stop && (member.gone || member.machine == self.local_store.machine);
+            if taken > needed || member.draining || (purpose == Purpose::Stop && complete.len() >= needed) {
                 break;
-            } else if machines.contains(&member.machine) || self.local_stores.is_suspect(member) {
+            } else if is_lost_too || machines.contains(&member.machine) || self.local_stores.is_suspect(member) {
                 continue;
             }
             if let Some((machine, has_all)) = self.supply(member, run, names, purpose, is_wanted.clone()).await {
@@ -119,7 +122,7 @@ impl Store {
     ) -> Option<(String, Vec<FileName>)> {
         let verify = |names: &[FileName]| Request::Verify { run: run.clone(), names: names.to_vec() };
         let questions = match purpose {
-            Purpose::Upkeep => vec![Request::Lacks { run: run.clone(), names: names.to_vec() }],
+            Purpose::Upkeep | Purpose::Stop => vec![Request::Lacks { run: run.clone(), names: names.to_vec() }],
             Purpose::Handover => names.chunks(VERIFIED_AT_ONCE).map(verify).collect(),
         };
         let (mut machine, mut lacking, patience) = (None, Vec::new(), purpose.patience());

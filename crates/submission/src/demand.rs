@@ -32,6 +32,7 @@ pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, membe
         bytes: summary.rows.saturating_mul(ROW_BYTES),
         workers: workers(request, summary.rows, tuning),
         work: summary.work,
+        has_priority: false,
     };
     suited_to(members, request, demand)
 }
@@ -46,6 +47,7 @@ pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members
         bytes: rows.saturating_mul(ROW_BYTES),
         workers: workers(request, rows, tuning),
         work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
+        has_priority: false,
     };
     suited_to(members, request, demand)
 }

@@ -281,7 +281,7 @@ sinks: {out: {from: s}}
             definition: Definition { edition, ..definition },
             inputs,
             rows: 1,
-            demand: Demand { analyst, data, tables, bytes: 0, workers: 1, work },
+            demand: Demand { analyst, data, tables, bytes: 0, workers: 1, work, has_priority: false },
             footprint_bytes: 0,
             columns: EmptyTables { state: Vec::new(), sinks: Vec::new() },
             tables: Tables { state: Vec::new(), sinks: Vec::new(), steps: Vec::new() },

@@ -58,6 +58,11 @@ async fn own(State(metrics): State<Arc<Metrics>>, Extension(worker): Extension<W
     page.gauge("baton_worker_draining", "Whether this worker is being drained.", it.is_draining.into());
     page.gauge("baton_worker_runs", "The runs that this worker is executing.", it.executors as u64);
     page.gauge("baton_worker_standbys", "The runs that it prepares rows for, ahead of a switch.", it.standbys as u64);
+    let help = "For how long each owner's runs and queries have had this worker's compute threads.";
+    let by_owner = page.add(prometheus::CounterVec::new(opts!("baton_compute_seconds_total", help), &["owner"]));
+    for (owner, time) in &it.compute_times {
+        by_owner.with_label_values(&[owner]).inc_by(time.as_secs_f64());
+    }
     page.gauge("baton_memory_budget_bytes", "This worker's --memory.", it.memory_bytes);
     page.gauge("baton_table_budget_bytes", "The part of the memory budget that is for tables.", it.table_bytes);
     page.gauge("baton_table_held_bytes", "The memory that tables take.", it.held_bytes);
@@ -125,6 +130,11 @@ fn add_workers(page: &Page, workers: &[WorkerStatus]) {
     let by_state = page.gauges("baton_workers", "Workers, by their state in `baton status`.", &["state"]);
     for state in WorkerStatus::STATES {
         by_state.with_label_values(&[state]).set(workers.iter().filter(|it| it.state() == state).count() as u64);
+    }
+    let help = "How fast each worker has lately computed, against the median one.";
+    let speeds = page.add(prometheus::GaugeVec::new(opts!("baton_worker_speed_ratio", help), &["worker", "machine"]));
+    for (worker, percent) in workers.iter().filter_map(|it| Some((it, it.speed_percent?))) {
+        speeds.with_label_values(&[&worker.name, &worker.machine]).set(f64::from(percent) / 100.0);
     }
 }
 

@@ -27,6 +27,15 @@ pub struct OrderArgs {
 }
 
 #[derive(clap::Args)]
+pub struct PriorityArgs {
+    #[command(flatten)]
+    order: OrderArgs,
+    /// Take the priority back
+    #[arg(long)]
+    undo: bool,
+}
+
+#[derive(clap::Args)]
 pub struct DrainArgs {
     /// The worker's name, as `baton status` shows it
     worker: String,
@@ -44,6 +53,10 @@ pub struct ForgetArgs {
     workers: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
+}
+
+pub async fn prioritize(PriorityArgs { order, undo }: PriorityArgs, format: Format) -> Result<()> {
+    control(order, if undo { Control::Deprioritize } else { Control::Prioritize }, format).await
 }
 
 pub async fn control(OrderArgs { run, uid }: OrderArgs, control: Control, format: Format) -> Result<()> {

@@ -182,9 +182,27 @@ fn list_runs(runs: &[RunStatus]) -> Lines {
 
 fn list_workers(workers: &[WorkerStatus]) -> Lines {
     let row = |worker: &WorkerStatus| {
-        let reason = worker.reason.clone().unwrap_or_default();
+        let slow = worker.slow.then(|| "it is slow: its machine is weaker, or has other work".into());
+        let reason = worker.reason.clone().or(slow).unwrap_or_default();
+        let [speed, load] = [worker.speed_percent, worker.load_percent].map(|it| it.map(|it| format!("{it}%")));
+        let memory = worker.resident_bytes.zip(worker.memory_bytes);
+        let memory = memory.map(|(resident, budget)| format!("{}/{} MiB", resident >> 20, budget >> 20));
+        let [speed, load, memory] = [speed, load, memory].map(Option::unwrap_or_default);
         let (state, version) = (worker.state().to_owned(), worker.version.clone().unwrap_or_default());
-        vec![worker.name.clone(), worker.machine.clone(), worker.address.clone(), state, version, reason]
+        vec![
+            worker.name.clone(),
+            worker.machine.clone(),
+            worker.address.clone(),
+            state,
+            speed,
+            load,
+            memory,
+            version,
+            reason,
+        ]
     };
-    show::table(&["WORKER", "MACHINE", "ADDRESS", "STATE", "VERSION", "REASON"], workers.iter().map(row).collect())
+    show::table(
+        &["WORKER", "MACHINE", "ADDRESS", "STATE", "SPEED", "LOAD", "MEMORY", "VERSION", "REASON"],
+        workers.iter().map(row).collect(),
+    )
 }

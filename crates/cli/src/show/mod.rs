@@ -48,7 +48,8 @@ impl Format {
 pub fn status_line(status: &RunStatus) -> String {
     let reason = status.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let saved = saved_of(status.saved_version, status.iterations.filter(|_| status.phase != Phase::Finished));
-    format!("{} at version {saved}{reason}", status.phase.name())
+    let priority = if status.priority && !status.phase.has_ended() { ", with priority" } else { "" };
+    format!("{} at version {saved}{priority}{reason}", status.phase.name())
 }
 
 /// Such as `7 of 100`, or `7` without a limit.

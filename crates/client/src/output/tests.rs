@@ -76,6 +76,7 @@ fn page(uid: &str, versions: RangeInclusive<Version>) -> Page {
         orders: 1,
         deliveries: vec![],
         unconfirmed: false,
+        priority: false,
         settings: String::new(),
         parent: None,
     };

@@ -19,7 +19,10 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::queue::JobQueue;
-use crate::{STACK_BYTES, Turn};
+use crate::{
+    Pulse, STACK_BYTES, Turn,
+    pulse::{Meter, ThreadTimes},
+};
 
 /// So many threads are kept beyond those that may run, for when jobs give way.
 const SPARE_THREADS: usize = 4;
@@ -53,6 +56,7 @@ struct Shared {
     review_at_us: AtomicU64,
     threads: usize,
     started: Instant,
+    meter: Arc<Meter>,
 }
 
 struct State {
@@ -83,7 +87,15 @@ enum Command {
 impl Pool {
     pub fn start(threads: usize) -> Pool {
         let state = Mutex::new(State { queue: JobQueue::new(threads), sleepers: Vec::new(), stopped: false });
-        Pool { shared: Arc::new(Shared { state, review_at_us: NEVER.into(), threads, started: Instant::now() }) }
+        let (review_at_us, meter) = (NEVER.into(), Arc::default());
+        let shared = Arc::new(Shared { state, review_at_us, threads, started: Instant::now(), meter });
+        let pool = Arc::downgrade(&shared);
+        shared.meter.start(move || pool.upgrade().map_or(0.0, |pool| pool.state.lock().queue.load()));
+        Pool { shared }
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        self.shared.meter.pulse()
     }
 
     pub fn threads(&self) -> usize {
@@ -207,6 +219,7 @@ impl Shared {
 
     fn work(self: Arc<Self>, mailbox: &Arc<Mailbox>) {
         lower_priority();
+        let mut times = ThreadTimes::new();
         while let Command::Run(turn, job) = self.sleep(mailbox) {
             CURRENT.set(Some((turn, mailbox.clone(), self.clone())));
             BEGAN.set(Instant::now());
@@ -224,6 +237,7 @@ impl Shared {
                 state.sleepers.push(mailbox.clone());
             }
             self.dispatch(state);
+            times.report(&self.meter);
         }
     }
 }

@@ -155,6 +155,11 @@ impl<Job> JobQueue<Job> {
         self.lines.values().any(|line| !line.waiting.is_empty())
     }
 
+    /// The part of the threads that have a job.
+    pub fn load(&self) -> f64 {
+        self.running_up_to(f64::MAX).min(self.threads) as f64 / self.threads as f64
+    }
+
     /// Whether more jobs run than there are threads.
     pub fn is_overfull(&self) -> bool {
         self.running_up_to(f64::MAX) > self.threads

@@ -42,6 +42,8 @@ pub const RETRY_GAP: Duration = Duration::from_millis(10);
 /// From this size on, a fleet has workers enough to pass over slow ones.
 pub const CHOOSY_FROM_WORKERS: usize = 16;
 
+/// A run with priority ranks as if it had this part of its work left. So even a giant goes before all but the shortest runs.
+const PRIORITY_DIVISOR: u32 = 1000;
 const BRIEF_TIME: Duration = Duration::from_secs(3);
 
 /// What a run needs.
@@ -60,9 +62,17 @@ pub struct Demand {
     /// What it has left to do.
     #[serde(default)]
     pub work: Work,
+    /// Whether an admin has let it go before other runs.
+    #[serde(default)]
+    pub has_priority: bool,
 }
 
 impl Demand {
+    /// The work that its place among the runs goes by.
+    pub fn ranked_work(&self) -> Duration {
+        if self.has_priority { self.work.total() / PRIORITY_DIVISOR } else { self.work.total() }
+    }
+
     /// Whether it is expected to be over in a few seconds.
     pub fn is_brief(&self) -> bool {
         self.work.after(0, self.work.iterations).ends_within(self.workers, BRIEF_TIME)

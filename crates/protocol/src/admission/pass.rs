@@ -85,7 +85,7 @@ impl Scheduler {
     fn goes_first(&self, now: Duration, key: &RunKey) -> bool {
         let (run, turn) = (&self.runs[key], self.policy.turn);
         let is_overdue = self.promise.as_ref().is_some_and(|(_, since)| now >= *since + TURNS_TO_GIVE_WAY * turn);
-        run.reservation().is_none() && run.patience(turn) < turn && !is_overdue
+        run.reservation().is_none() && run.patience(turn) < turn && (run.demand.has_priority || !is_overdue)
     }
 
     /// Gives whether the run is admitted.
@@ -128,12 +128,13 @@ impl Scheduler {
         if is_large && self.reconciliation.is_under_way(now) {
             return Err((placement, Some(Obstacle::NewScheduler)));
         } else if lacks_room {
-            if self.is_promised(key) {
+            if self.is_promised(key) || demand.has_priority {
                 occupancy.promise(demand, &placement);
             }
             if (self.is_promised(key) || self.goes_first(now, key)) && now >= *arrived + run.patience(self.policy.turn)
             {
-                self.ask_to_yield(now, &placement);
+                let has_priority = demand.has_priority;
+                self.ask_to_yield(now, &placement, has_priority);
             }
             return Err((placement, None));
         }
@@ -171,8 +172,8 @@ impl Scheduler {
     }
 
     /// Picks the largest run on any of these workers that has had its turn, and of equals the one that has sat longest.
-    /// Those that have overstayed are still asked, but no longer counted on.
-    fn ask_to_yield(&mut self, now: Duration, placement: &[String]) {
+    /// Those that have overstayed are still asked, but no longer counted on. One with priority yields only to another.
+    fn ask_to_yield(&mut self, now: Duration, placement: &[String], has_priority: bool) {
         let turn = self.policy.turn;
         let reservations = self.runs.values_mut().filter_map(|run| match &mut run.state {
             State::Admitted(reservation) => Some((&run.demand, reservation)),
@@ -180,6 +181,7 @@ impl Scheduler {
         });
         let in_the_way = reservations.filter(|(demand, it)| {
             it.has_had_its_turn(now, turn, demand.work)
+                && (has_priority || !demand.has_priority)
                 && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
         });
         let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|(_, it)| it.has_overstayed(now, turn));

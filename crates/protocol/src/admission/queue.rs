@@ -10,11 +10,11 @@ use super::run::Run;
 /// backlogs. So a hundred runs of one analyst hold up another's like run by one.
 pub(super) fn note_backlogs<'a>(runs: impl Iterator<Item = &'a mut Run>) {
     let mut runs = Vec::from_iter(runs);
-    runs.sort_by_cached_key(|run| (run.demand.work.total(), run.arrived));
+    runs.sort_by_cached_key(|run| (run.demand.ranked_work(), run.arrived));
     let mut sums = BTreeMap::<&str, Duration>::new();
     for Run { demand, backlog, .. } in runs {
         let sum = sums.entry(&demand.analyst).or_default();
-        *sum += demand.work.total();
+        *sum += demand.ranked_work();
         *backlog = *sum;
     }
 }

@@ -66,10 +66,16 @@ impl Run {
         if let State::Waiting(wait) = &self.state { wait.as_ref() } else { None }
     }
 
-    /// How long it waits for room before another must yield: a turn, or less if it is brief. A stream never is.
+    /// How long it waits for room before another must yield: a turn, or less if it is brief. A stream never is. One with priority does not wait.
     pub fn patience(&self, turn: Duration) -> Duration {
-        let Demand { work, workers, .. } = &self.demand;
-        if work.horizon == Horizon::Batch { turn } else { turn.min(work.time_on(*workers) * BRIEF_DIVISOR) }
+        let Demand { work, workers, has_priority, .. } = &self.demand;
+        if *has_priority {
+            Duration::ZERO
+        } else if work.horizon == Horizon::Batch {
+            turn
+        } else {
+            turn.min(work.time_on(*workers) * BRIEF_DIVISOR)
+        }
     }
 
     pub fn lacks_room(&self) -> bool {

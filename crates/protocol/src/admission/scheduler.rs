@@ -58,7 +58,7 @@ impl Scheduler {
             known => known,
         };
         let mut times = known.as_ref().map_or((now, now), |known| (known.arrived, known.in_line_since));
-        let has_other_work = known.as_ref().is_none_or(|known| known.demand.work != demand.work);
+        let has_other_work = known.as_ref().is_none_or(|known| known.demand.ranked_work() != demand.ranked_work());
         let backlog = known.as_ref().map_or(Duration::ZERO, |known| known.backlog);
         let (state, is_news) = match (standing, known.map(|known| (known.epoch, known.state))) {
             (Standing::Waiting(_), Some((known, state))) if known == epoch => (state, false),

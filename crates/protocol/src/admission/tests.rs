@@ -43,6 +43,7 @@ impl Hall {
             gone: false,
             silent: false,
             spare_machines: None,
+            retires_at_size: None,
         };
         Self {
             scheduler: Scheduler::new(Policy::default()),
@@ -64,7 +65,7 @@ impl Hall {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
         let half = Duration::from_millis(500) * (bytes / MIB) as u32;
         let work = Work { preparing: half, iteration: half, iterations: 1, horizon: self.horizon };
-        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, work };
+        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, work, has_priority: false };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.catalog.insert(run.clone());
         self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
@@ -573,7 +574,15 @@ fn a_placement_is_foreseen_from_the_data_alone() {
     let mut hall = Hall::new(20);
     for data in 1..10 {
         let work = Work { preparing: Duration::from_secs(1), ..Work::default() };
-        let guess = Demand { analyst: "a".into(), data: Digest(data), tables: Digest(0), bytes: MIB, workers: 2, work };
+        let guess = Demand {
+            analyst: "a".into(),
+            data: Digest(data),
+            tables: Digest(0),
+            bytes: MIB,
+            workers: 2,
+            work,
+            has_priority: false,
+        };
         let foreseen = hall.scheduler.foresee(&guess, &hall.members, &hall.absent);
         assert!(hall.scheduler.is_idle());
         hall.submit("a", data, 1, 2);
@@ -592,8 +601,10 @@ fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements
     let mut members = Hall::new(400).members;
     members.iter_mut().enumerate().for_each(|(at, member)| member.machine = format!("m{}", at / 8));
     let (data, work) = (Digest(7), Work { horizon: Horizon::Endless, ..Work::default() });
-    let ring =
-        WorkerRing::new(&members, &Demand { analyst: "a".into(), data, tables: data, bytes: 0, workers: 2, work });
+    let ring = WorkerRing::new(
+        &members,
+        &Demand { analyst: "a".into(), data, tables: data, bytes: 0, workers: 2, work, has_priority: false },
+    );
     for (width, most_machines) in [(2, 2), (14, 4), (110, 16)] {
         let cut = |dead: usize| ring.placements(Vec::from_iter(0..400), width, |worker| worker / 8 != dead);
         let (calm, after_a_death) = (cut(usize::MAX), cut(20));
@@ -605,4 +616,21 @@ fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements
         let changed = calm.iter().zip(&after_a_death).filter(|(before, after)| before != after).count();
         assert!(changed <= if width > 8 { 3 } else { 8 });
     }
+}
+
+#[test]
+fn a_run_with_priority_is_admitted_and_served_first_and_yields_to_no_other() {
+    let mut hall = Hall::new(2);
+    for (id, data) in [("a", 1), ("b", 2), ("c", 3)] {
+        hall.submit(id, data, 200, 2);
+    }
+    assert_eq!((hall.running(), hall.queue()), ("a".into(), "b c".into()));
+    hall.runs.get_mut("c").unwrap().0.demand.has_priority = true;
+    hall.wait(1);
+    assert_eq!(hall.queue(), "c b");
+    hall.wait(100);
+    assert_eq!(hall.running(), "c");
+    hall.submit("d", 4, 5, 2);
+    hall.wait(300);
+    assert_eq!((hall.served(), hall.yields), ("c d".into(), 1));
 }

@@ -59,6 +59,15 @@ impl BusyTime {
 }
 
 impl Executor {
+    pub(super) fn count_job(&self, purpose: Purpose, on_a_thread: Duration) {
+        self.busy_time.add_job(purpose, on_a_thread);
+        let (mut times, owner) = (self.executors.compute_times.lock(), &self.start.demand.analyst);
+        match times.get_mut(owner) {
+            Some(time) => *time += on_a_thread,
+            None => _ = times.insert(owner.clone(), on_a_thread),
+        }
+    }
+
     /// For how long a version has kept all of this worker's threads busy on average, once one has ended.
     pub fn time_per_version(&self) -> Option<Duration> {
         let Effort { versions, busy, .. } = self.busy_time.state.lock().effort;

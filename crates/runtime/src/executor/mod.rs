@@ -479,7 +479,7 @@ impl Executor {
         };
         let turn = Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) };
         let (result, on_a_thread) = self.host.compute(turn, job).await;
-        self.busy_time.add_job(purpose, on_a_thread);
+        self.count_job(purpose, on_a_thread);
         result
     }
 }

@@ -12,7 +12,7 @@ pub fn check(status: &RunStatus, control: Control, order: &RunStatus) -> Verdict
     let (due, still_holds) = match control {
         Control::Cancel => (Phase::Cancelled, true),
         Control::Pause => (Phase::Paused, status.orders == order.orders),
-        Control::Resume | Control::Redeliver => (order.phase, false),
+        Control::Resume | Control::Redeliver | Control::Prioritize | Control::Deprioritize => (order.phase, false),
     };
     require!(RULE, order.phase == due, "{control:?} was answered with {order:?}");
     let has_stood_still = (status.phase, status.saved_version) == (order.phase, order.saved_version);
