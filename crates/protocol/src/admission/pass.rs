@@ -181,11 +181,12 @@ impl Scheduler {
         });
         let in_the_way = reservations.filter(|(demand, it)| {
             it.has_had_its_turn(now, turn, demand.work)
-                && (has_priority || !demand.has_priority)
                 && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
         });
         let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|(_, it)| it.has_overstayed(now, turn));
         let largest = others.into_iter().min_by_key(|(demand, it)| (demand.bytes.leading_zeros(), it.since));
+        // A smaller one would yield in vain.
+        let largest = largest.filter(|(demand, _)| has_priority || !demand.has_priority);
         for (_, reservation) in overstayed.into_iter().chain(largest) {
             reservation.must_yield = true;
             reservation.asked_at.get_or_insert(now);
