@@ -71,6 +71,8 @@ def test_alerts_fire_for_a_slow_machine_dead_workers_a_paused_run_and_a_lost_cat
                     os.kill(worker["pid"], signal.SIGKILL)
                 wait_for("two alerts", lambda: {"BatonWorkersDown", "BatonRunStandsStill"} <= set(firing() or {}))
                 assert f"ann's run {run.id}" in firing()["BatonRunStandsStill"]
+                cluster.up()
+                run.finish()
                 os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
                 wait_for("no quorum", lambda: "BatonNoQuorum" in (firing() or {}))
             finally:
