@@ -27,8 +27,8 @@ TURNS, FEATURES, SCORED_ROWS, ROWS = 3, 20, 1_000_000, 20_000_000
 EXPLAINED_ROWS = 4096
 
 
-def in_baton(folder: Path, table: str, query: str, models: dict[str, str]) -> tuple[float, float]:
-    sections = {"inputs": {"t": table}, "models": models, "loop": {"iterations": 1}, "steps": {"s": query}}
+def in_baton(folder: Path, table: str, query: str, models: dict[str, str], iterations: int = 1) -> tuple[float, float]:
+    sections = {"inputs": {"t": table}, "models": models, "loop": {"iterations": iterations}, "steps": {"s": query}}
     (folder / "w.yaml").write_text(json.dumps(sections | {"sinks": {"s": {"from": "s"}}}))
     shutil.rmtree(folder / "out", ignore_errors=True)
     before = resource.getrusage(resource.RUSAGE_CHILDREN)

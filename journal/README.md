@@ -75,6 +75,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [aggregate-functions](aggregate-functions.md): Each aggregate is behind one trait; the variance is exact; a struct for partial sums was twice as slow.
 - [statistics](statistics.md): Correlations come from exact sums, a quantile is a window and a `min`, and `arg_min` is a `min` of packed bytes.
 - [models](models.md): A model is an input, and its trees are run on sets of rows as bits.
+- [onnx](onnx.md): A graph is run on formulas for one row, and becomes trees and steps over columns.
 - [reasons-of-a-model](reasons-of-a-model.md): TreeSHAP as a quadrature, for a strip of rows at once.
 - [sent-models](sent-models.md): A model comes in the request and stays in the submission; features by name; several outputs.
 - [functions-and-files](functions-and-files.md): A call is replaced in the parsed query, and the client puts files into the workflow's text.

@@ -61,7 +61,7 @@ class Cluster:
         `s3://bucket/prefix`, or a dict from the inputs' paths to tables of Arrow, pandas or Polars.
         The same `id` again starts no second run. `workers` is how many to spread the run over.
         `params` gives some of the workflow's parameters other values than their defaults, as `--set` does.
-        `models` are sent along, by name: paths on this machine, or boosters or estimators of LightGBM or XGBoost.
+        `models` are sent along, by name: paths on this machine, or models of LightGBM, XGBoost, CatBoost or ONNX.
         """
         given = {"data": data_root(data, self._staging), "id": id, "workers": workers}
         options = [f"--{name}={value}" for name, value in given.items() if value is not None]

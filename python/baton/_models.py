@@ -16,7 +16,7 @@ Models = Mapping[str, Any]
 
 @contextlib.contextmanager
 def model_options(models: Models | None) -> Iterator[list[str]]:
-    """`--model` for each. It is a path, a file's bytes, or a booster or an estimator of LightGBM or XGBoost."""
+    """`--model` for each. It is a path, a file's bytes, or a model of LightGBM, XGBoost, CatBoost or ONNX."""
     if models is None:
         yield []
         return
@@ -42,6 +42,7 @@ def _as_file(name: str, model: Any, spare: Path) -> str:
 def _contents(model: Any) -> bytes:
     # Whoever has such a model has imported its library.
     lightgbm, xgboost = sys.modules.get("lightgbm"), sys.modules.get("xgboost")
+    onnx, catboost = sys.modules.get("onnx"), sys.modules.get("catboost")
     if isinstance(model, bytes | bytearray):
         return bytes(model)
     if lightgbm and isinstance(model, lightgbm.LGBMModel):
@@ -54,7 +55,23 @@ def _contents(model: Any) -> bytes:
         return _of_xgboost(model.get_booster(), json.dumps({"is_estimator": True, "missing": missing}))
     if xgboost and isinstance(model, xgboost.Booster):
         return _of_xgboost(model, None)
-    raise ValueError(f"it is a {type(model).__name__}; give a path, or a model of LightGBM or XGBoost")
+    if onnx and isinstance(model, onnx.ModelProto):
+        return bytes(model.SerializeToString())
+    if catboost and isinstance(model, catboost.CatBoost):
+        return _of_catboost(model, catboost.CatBoostError)
+    raise ValueError(
+        f"it is a {type(model).__name__}; give a path, or a model of LightGBM, XGBoost, CatBoost or ONNX,"
+        " such as `skl2onnx.to_onnx(estimator, X[:1])` gives"
+    )
+
+
+def _of_catboost(model: Any, refusal: type[Exception]) -> bytes:
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            model.save_model(path := os.path.join(folder, "model.onnx"), format="onnx")
+        except refusal as error:
+            raise ValueError(error) from error
+        return Path(path).read_bytes()
 
 
 def _of_xgboost(booster: Any, estimator: str | None) -> bytes:

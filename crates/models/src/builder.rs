@@ -8,10 +8,11 @@ pub(crate) const MAX_FEATURES: usize = 4096;
 /// The number of a leaf must fit 16 bits.
 const MAX_LEAVES_OF_A_TREE: usize = 1 << 16;
 /// A model goes to every worker with its run's submission.
-const MAX_LEAVES: usize = 1 << 19;
+pub(crate) const MAX_LEAVES: usize = 1 << 19;
 const MAX_CATEGORIES: usize = 1 << 22;
-const MAX_OUTPUTS: usize = 1024;
+pub(crate) const MAX_OUTPUTS: usize = 1024;
 
+#[derive(Clone)]
 pub(crate) enum Node {
     Leaf(f64),
     /// With its left and right sides.

@@ -50,6 +50,9 @@ impl Forest {
                 format!("give the codes that they had in training, and write `{{path: ..., codes: [{open:.1000}]}}`"),
             ));
         }
+        if self.is_onnx() && !coded.is_empty() {
+            return Err(unsettled("a model of ONNX has no `codes`, as its encoders are a part of it", "remove it"));
+        }
         for at in coded {
             forest.features[at].labels.iter_mut().for_each(|labels| *labels = Labels::Codes);
         }

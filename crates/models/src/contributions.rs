@@ -33,7 +33,9 @@ const ZEROS: Strip = Strip([0.0; STRIP]);
 impl Forest {
     /// Whether its file said how the training rows were divided, as [`Self::contributions`] needs.
     pub fn has_covers(&self) -> bool {
-        self.covers.len() == self.nodes.len() && self.covers.iter().all(|cover| (0.0..f64::INFINITY).contains(cover))
+        !self.is_onnx()
+            && self.covers.len() == self.nodes.len()
+            && self.covers.iter().all(|cover| (0.0..f64::INFINITY).contains(cover))
     }
 
     /// How many [`Self::contributions`] a row has: for each output, one for each feature and then the bias.

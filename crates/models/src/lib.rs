@@ -1,8 +1,8 @@
-//! Models of boosted trees, for `predict`. See journal/models.md.
+//! Models, for `predict`. See journal/models.md.
 //!
 //! `lightgbm` and `xgboost` read those libraries' files into one [`Forest`], `choices` settles what a file leaves open,
 //! `names` finds its features among a query's columns, `predict` runs it, and `contributions` says what each feature adds.
-//! The crate knows nothing of Arrow or of SQL.
+//! `onnx` compiles any other model to a `program`, whose trees are forests in turn. The crate knows nothing of Arrow or of SQL.
 
 mod builder;
 mod choices;
@@ -10,13 +10,15 @@ mod contributions;
 mod lightgbm;
 mod lightgbm_categories;
 mod names;
+mod onnx;
 mod paths;
 mod predict;
+mod program;
 mod quadrature;
 mod splits;
 mod xgboost;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use baton_digest::Digest;
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,8 @@ pub const MAX_MODEL_BYTES: u64 = 64 << 20;
 /// What is wrong with a file, as the end of a sentence that begins with its name.
 type Result<T> = std::result::Result<T, String>;
 
-/// A model. Each of its outputs is made of the sum of some of its trees. It is stored with a run's submission.
+/// A model. Each of its outputs is made of the sum of some of its trees, or else it has none and its [`Library`] has a program.
+/// It is stored with a run's submission.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Forest {
     /// That of its file, and of any [`Choices`].
@@ -94,6 +97,15 @@ pub enum Labels {
     LongIntegers(Vec<i128>),
     /// The values are not known, or are not what it is given.
     Codes,
+    /// Texts, whose codes are those of [`Forest::codes`].
+    OfProgram,
+}
+
+/// Whether spaces fill them to one width. A driver gives a `char(n)` so, and an input gives it without them.
+pub fn are_padded(labels: &[impl AsRef<str>]) -> bool {
+    let mut labels = labels.iter().map(AsRef::as_ref);
+    let width = labels.clone().next().map(|first| first.chars().count());
+    labels.clone().any(|label| label.ends_with(' ')) && labels.all(|label| Some(label.chars().count()) == width)
 }
 
 impl Labels {
@@ -130,11 +142,20 @@ enum Library {
     },
     /// See [`Forest::rivals`].
     LightGbmWithRivals(Vec<usize>),
+    Onnx(Arc<program::Packed>),
+    /// Those of a step of such a program.
+    OnnxTrees {
+        is_single: bool,
+    },
 }
 
 impl Library {
     fn is_xgboost(&self) -> bool {
         matches!(self, Self::XgBoost | Self::XgBoostMarked { .. })
+    }
+
+    fn is_lightgbm(&self) -> bool {
+        matches!(self, Self::LightGbm | Self::LightGbmUnpaired(_) | Self::LightGbmWithRivals(_))
     }
 }
 
@@ -170,10 +191,13 @@ enum Link {
 }
 
 impl Forest {
-    /// From a LightGBM model as text, or an XGBoost model as JSON.
+    /// From a LightGBM model as text, an XGBoost model as JSON, or ONNX.
     pub fn read(file: &[u8]) -> Result<Self> {
-        let unknown = "is not a LightGBM model as text or an XGBoost model as JSON; write it with `save_model`, \
-                       and for XGBoost give a name that ends in .json";
+        if onnx::is_onnx(file) {
+            return Ok(Self { digest: Digest::of(file).0, ..onnx::read(file)? });
+        }
+        let unknown = "is not a LightGBM model as text, an XGBoost model as JSON, or ONNX; write it with `save_model`, \
+                       for XGBoost to a name that ends in .json and for CatBoost with format=\"onnx\", or with skl2onnx";
         let text = std::str::from_utf8(file).map_err(|_| unknown)?.trim_start_matches('\u{feff}').trim_start();
         let forest = match text {
             _ if text.starts_with('{') && text.contains("\"learner\"") => xgboost::read(text)?,
@@ -186,6 +210,21 @@ impl Forest {
     /// How many numbers it gives for a row.
     pub fn outputs(&self) -> usize {
         1 + self.further_bases.len()
+    }
+
+    /// Whether it was read from ONNX.
+    pub fn is_onnx(&self) -> bool {
+        matches!(self.library, Library::Onnx(_))
+    }
+
+    /// Whether its last output is its one score: it is the only one, or that of the second of two classes.
+    pub fn has_score(&self) -> bool {
+        self.outputs() == 1 || matches!(&self.library, Library::Onnx(program) if program.is_binary)
+    }
+
+    /// The column of a feature with [`Labels::OfProgram`].
+    pub fn codes(&self, texts: &mut dyn Iterator<Item = Option<&str>>) -> Vec<f64> {
+        if let Library::Onnx(program) = &self.library { program.program().codes(texts) } else { Vec::new() }
     }
 
     /// What each output's sum begins with.

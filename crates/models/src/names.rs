@@ -23,7 +23,7 @@ impl Forest {
             return Err(Unmatched::Nameless);
         }
         // LightGBM writes an underscore for a space.
-        let saved = |name: &str| if self.library.is_xgboost() { name.into() } else { name.replace(' ', "_") };
+        let saved = |name: &str| if self.library.is_lightgbm() { name.replace(' ', "_") } else { name.into() };
         let folded = |name: &str| name.replace(' ', "_").to_ascii_lowercase();
         let (exact, loose, alike) = (index(columns, saved), index(columns, folded), index(&names, folded));
         let (mut found, mut missing) = (Vec::new(), Vec::new());

@@ -72,12 +72,16 @@ impl Forest {
     ///
     /// It must not be generic, or it would be compiled with its caller, which is built for size.
     pub fn predict(&self, columns: &[&[f64]]) -> Vec<f64> {
+        if let Library::Onnx(program) = &self.library {
+            return program.program().run(columns, 0);
+        }
+        let is_single = self.library.is_xgboost() || matches!(self.library, Library::OnnxTrees { is_single: true });
         let (by_output, outputs) = (&self.prepared().by_output, self.outputs());
         let mut predictions = vec![0.0; columns[0].len() * outputs];
         self.each_block(columns, |rows, lefts| {
             let (count, block) = (rows.len(), &mut predictions[rows.start * outputs..rows.end * outputs]);
             for (output, (trees, base)) in by_output.iter().zip(self.bases()).enumerate() {
-                let sums = match self.library.is_xgboost() {
+                let sums = match is_single {
                     false => self.sums(trees, lefts, count, base, |sum, leaf| sum + leaf),
                     true => self.sums(trees, lefts, count, base as f32, |sum, leaf| sum + leaf as f32).map(f64::from),
                 };
@@ -86,6 +90,14 @@ impl Forest {
             block.chunks_exact_mut(outputs).for_each(|row| self.apply_link(row));
         });
         predictions
+    }
+
+    /// Each row's [score](Self::has_score) alone.
+    pub fn scores(&self, columns: &[&[f64]]) -> Vec<f64> {
+        match &self.library {
+            Library::Onnx(program) => program.program().run(columns, self.outputs() - 1),
+            _ => self.predict(columns),
+        }
     }
 
     fn prepared(&self) -> &Prepared {
@@ -109,6 +121,7 @@ impl Forest {
     #[inline(always)]
     fn as_compared(&self, given: f64, feature: &Feature) -> f64 {
         match self.library {
+            Library::OnnxTrees { .. } => given,
             _ if !self.library.is_xgboost() => {
                 if given.abs() <= TINY {
                     0.0

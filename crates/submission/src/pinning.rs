@@ -207,7 +207,7 @@ pub(crate) fn diagnostic(
 ) -> Diagnostic {
     let data = root.as_deref().unwrap_or(data);
     let (noun, wanted) = match spec.is_model {
-        true => ("model", "the file of a LightGBM or XGBoost model"),
+        true => ("model", "the file of a LightGBM, XGBoost or ONNX model"),
         false => ("input", "a Parquet or CSV file, a folder or glob of them, or a Delta or Iceberg table"),
     };
     let hint = match error {

@@ -39,7 +39,11 @@ fn columns_for<'a>(model: &str, forest: &Forest, from: &'a [Column]) -> Result<V
         Ok(found) => return Ok(found.into_iter().map(|at| columns[at]).collect()),
         Err(Unmatched::Nameless) => SqlError::new(
             format!("the features of the model `{model}` have no names"),
-            format!("give all {} after the model, in their order, or train it on a data frame", forest.features.len()),
+            format!(
+                "give all {} after the model, in their order, or {}",
+                forest.features.len(),
+                if forest.is_onnx() { "export it with an input for each" } else { "train it on a data frame" }
+            ),
         ),
         Err(Unmatched::Missing(missing)) => {
             let unclaimed = names.iter().copied().filter(|name| forest.features.iter().all(|it| !it.is_called(name)));

@@ -46,7 +46,7 @@ impl ScalarUDFImpl for Predict {
             (labels, DataType::Null) => type_for(labels),
             (Some(Labels::LongIntegers(_)), DataType::Decimal128(_, 0)) => ANY_INTEGER,
             (Some(Labels::LongIntegers(_)), given) if given.is_integer() => ANY_INTEGER,
-            (Some(Labels::LongIntegers(_) | Labels::Texts(_)), given) => given,
+            (Some(Labels::LongIntegers(_) | Labels::Texts(_) | Labels::OfProgram), given) => given,
             (Some(Labels::Numbers(_)), given @ DataType::Float32) | (None, given @ DataType::Boolean) => given,
             (_, given) if given.is_numeric() || given == DataType::Boolean => DataType::Float64,
             (_, given) => given,
@@ -84,6 +84,9 @@ impl ScalarUDFImpl for Predict {
             let (wanted, hint) = match type_for(&feature.labels) {
                 wanted if wanted == *given => continue,
                 DataType::Float64 if *given == DataType::Boolean => continue,
+                DataType::Utf8 if self.forest.is_onnx() => {
+                    ("a text", "; declare a CSV file's column as VARCHAR under `columns`")
+                }
                 DataType::Utf8 => (
                     "a text",
                     "; declare a CSV file's column as VARCHAR under `columns`, or list the feature under the model's `codes`",
@@ -101,9 +104,9 @@ impl ScalarUDFImpl for Predict {
         let (options, features) = call.args.split_at(self.output.options());
         let count = options.first().map(|count| count.to_array(1)).transpose()?;
         let count = count.and_then(|it| it.as_primitive::<Int64Type>().iter().next()?).unwrap_or(0);
-        let column = |(given, feature): (&ColumnarValue, _)| Ok(numbers(&given.to_array(call.number_rows)?, feature));
-        let columns = features.iter().zip(&self.forest.features).map(column).collect::<Result<Vec<_>>>()?;
-        let columns = Vec::from_iter(columns.iter().map(Vec::as_slice));
+        let given = features.iter().map(|given| given.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
+        let columns = Vec::from_iter(given.iter().enumerate().map(|(at, given)| numbers(given, &self.forest, at)));
+        let columns = Vec::from_iter(columns.iter().map(|column| &**column));
         Ok(results::compute(&self.forest, self.output, count.max(0) as usize, &columns)?.into())
     }
 }

@@ -125,9 +125,13 @@ fn check_output(
     first: Option<&ast::FunctionArg>,
 ) -> Result<(), SqlError> {
     match (output, forest.outputs()) {
-        (Output::Only, outputs @ 2..) => Err(SqlError::new(
+        (Output::Only, outputs) if !forest.has_score() => Err(SqlError::new(
             format!("the model `{model}` has {outputs} outputs, and `predict` gives one"),
             format!("`predict_all({model})` is the list of all, and `predict_all({model})[1]` is the first"),
+        )),
+        (Output::Contributions | Output::TopReasons, _) if forest.is_onnx() => Err(SqlError::new(
+            format!("the model `{model}` is ONNX, which lacks what `{}` needs", output.function()),
+            "only the files of LightGBM and XGBoost say how their training rows were divided",
         )),
         (Output::Contributions | Output::TopReasons, _) if !forest.has_covers() => Err(SqlError::new(
             format!(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, Float64Array, ListArray, StringBuilder, StructArray},
-    buffer::OffsetBuffer,
+    buffer::{NullBuffer, OffsetBuffer},
     datatypes::{DataType, Field, Fields},
 };
 use baton_models::Forest;
@@ -14,6 +14,7 @@ use super::Output;
 
 /// For a larger result the caller tries fewer rows.
 const MOST_BYTES: usize = 64 << 20;
+const PREDICTED_AT_ONCE: usize = 4096;
 
 pub(super) fn data_type(output: Output) -> DataType {
     match output {
@@ -27,16 +28,16 @@ pub(super) fn data_type(output: Output) -> DataType {
 pub(super) fn compute(forest: &Forest, output: Output, count: usize, columns: &[&[f64]]) -> Result<ArrayRef> {
     let rows = columns[0].len();
     let (width, items): (_, ArrayRef) = match output {
-        Output::Only => return Ok(Arc::new(Float64Array::from(forest.predict(columns)))),
+        Output::Only => return predictions(forest, columns, Forest::scores),
         Output::List => {
             check_size(rows, 8 * forest.outputs())?;
-            (forest.outputs(), Arc::new(Float64Array::from(forest.predict(columns))))
+            (forest.outputs(), predictions(forest, columns, Forest::predict)?)
         }
         Output::Contributions => {
             let width = forest.contributions_per_row();
             check_size(rows, 8 * width)?;
             let mut all = Vec::with_capacity(rows * width);
-            in_parts(forest, columns, |part| all.extend(forest.contributions(part)))?;
+            in_parts(forest.rows_of_a_part(), columns, |part| all.extend(forest.contributions(part)))?;
             (width, Arc::new(Float64Array::from(all)))
         }
         Output::TopReasons => {
@@ -47,7 +48,7 @@ pub(super) fn compute(forest: &Forest, output: Output, count: usize, columns: &[
                 names.iter().map(|name| 12 + name.len()).sum::<usize>().min(count * (12 + longest(&names))),
             )?;
             let (mut features, mut contributions) = (StringBuilder::new(), Vec::with_capacity(rows * count));
-            in_parts(forest, columns, |part| {
+            in_parts(forest.rows_of_a_part(), columns, |part| {
                 for (feature, contribution) in forest.top_reasons(part, count) {
                     features.append_value(&names[feature]);
                     contributions.push(contribution);
@@ -59,6 +60,14 @@ pub(super) fn compute(forest: &Forest, output: Output, count: usize, columns: &[
     };
     let item = Field::new_list_field(items.data_type().clone(), true);
     Ok(Arc::new(ListArray::new(item.into(), OffsetBuffer::from_repeated_length(width, rows), items, None)))
+}
+
+/// What is no number is NULL. NaN would be the greatest, and a claim with a missing feature would top a queue.
+fn predictions(forest: &Forest, columns: &[&[f64]], predict: fn(&Forest, &[&[f64]]) -> Vec<f64>) -> Result<ArrayRef> {
+    let mut all = Vec::new();
+    in_parts(PREDICTED_AT_ONCE, columns, |part| all.append(&mut predict(forest, part)))?;
+    let nulls = all.iter().any(|it| it.is_nan()).then(|| NullBuffer::from_iter(all.iter().map(|it| !it.is_nan())));
+    Ok(Arc::new(Float64Array::new(all.into(), nulls)))
 }
 
 fn reason_fields() -> Fields {
@@ -76,9 +85,9 @@ fn check_size(rows: usize, row_bytes: usize) -> Result<()> {
     Ok(())
 }
 
-/// A batch's contributions can take seconds, so between its parts other runs get the thread, and this one may end.
-fn in_parts(forest: &Forest, columns: &[&[f64]], mut take: impl FnMut(&[&[f64]])) -> Result<()> {
-    let (rows, step) = (columns[0].len(), forest.rows_of_a_part());
+/// A batch can take seconds, so between its parts other runs get the thread, and this one may end.
+fn in_parts(step: usize, columns: &[&[f64]], mut take: impl FnMut(&[&[f64]])) -> Result<()> {
+    let rows = columns[0].len();
     for first in (0..rows).step_by(step) {
         baton_columns::check_wanted().map_err(|error| DataFusionError::External(error.into()))?;
         take(&Vec::from_iter(columns.iter().map(|column| &column[first..rows.min(first + step)])));
