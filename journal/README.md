@@ -138,6 +138,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a placement.
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
+- [changed-rows](changed-rows.md): A lane keeps its totals with the tables that gave them, and runs only the rows whose matches differ; frames carry differences.
 - [fixed-costs](fixed-costs.md): A tiny run waits for the catalog and for planning, and a small iteration has a flat profile. Both miss their aims.
 - [small-beside-giants](small-beside-giants.md): One machine for a brief run; memory that short runs never wait for; a bound on clients' searches.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.

@@ -68,6 +68,8 @@ way is taken, and not the rows.
 | waves of a shuffle (`runtime/src/executor/waves.rs`) | the work before a run's loop | the run, all that its plan is made from, the shuffle, the splits of every wave, the shard and the wave | exact |
 | numbers of groups, matches and routes of fixed keys (`operators/src/key_cache.rs`); fixed columns that were sent (`runtime/src/executor/fixed_columns.rs`) | an epoch | the operator or the edge, and a digest of the types and values of the columns; for a match, also the index itself | added later; see [fixed keys](fixed-keys.md) |
 | a region's programs (`operators/src/fused/spec.rs`) | an epoch | the lane's operators, `$last`, the outcome of each step, and how each column is stored | Complete: every value of a column or of the state is a parameter or an input, read anew for each batch. |
+| totals of an incremental aggregate (`operators/src/incremental/`) | an epoch | the operator and the lane; a digest of the source's columns that are read; and the tables themselves, which are compared by value | added later; see [changed rows](changed-rows.md) |
+| bases of differences (`runtime/src/executor/differences.rs`) | an epoch | the sender's rank and a number that it uses once | likewise |
 | results of a function (`columns/src/fast/distinct.rs`) | a thread | the call, and each argument's type and values | **fixed** |
 | a run by its id (`frontend/src/submit.rs`) | the catalog | id, checked against the request's digest | **fixed** |
 | rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow, parameters and inputs | **fixed** |

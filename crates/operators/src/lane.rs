@@ -12,6 +12,7 @@ use crate::{
     Destinations, KeyCache, Outbox, Part, Question, Remainder, Result, Spill,
     coalesce::Coalescer,
     fused::{Fusion, FusionSpec, Matches},
+    incremental::{Incremental, IncrementalSpec},
     key_cache::Entries,
     layers::Layers,
     punctuation,
@@ -123,6 +124,16 @@ pub(crate) struct Node {
     pub fusion: Option<Box<Fusion>>,
     /// Whether [`Operation::finish`] has been called.
     pub has_ended: bool,
+    /// Whether it is given no rows, because it is or leads only to [`Incremental`] aggregates.
+    pub is_bypassed: bool,
+}
+
+impl Node {
+    /// Another operator in the place of `own`, outside any region.
+    pub fn like(own: &Self, operation: Box<dyn Operation>, readers: Readers) -> Self {
+        let (position, origin, spec) = (own.position, own.origin.clone(), own.spec.clone());
+        Self { operation, position, origin, readers, spec, fusion: None, has_ended: false, is_bypassed: false }
+    }
 }
 
 /// The operators that get the rows of another, or of the source.
@@ -136,6 +147,15 @@ impl Readers {
     fn drop_coalescers(&mut self) {
         self.coalescer = None;
         self.nodes.iter_mut().for_each(|node| node.readers.drop_coalescers());
+    }
+
+    /// A region on the way would give the aggregate rows behind its back.
+    fn bypass(&mut self, path: &[usize]) {
+        let Some((&first, rest)) = path.split_first() else { return };
+        let node = &mut self.nodes[first];
+        node.readers.bypass(rest);
+        node.fusion = None;
+        node.is_bypassed = rest.is_empty() || node.readers.nodes.iter().all(|reader| reader.is_bypassed);
     }
 }
 
@@ -169,6 +189,10 @@ pub struct Lane {
     punctuations: Arc<Vec<usize>>,
     source_rows: usize,
     question: Option<Question>,
+    /// Until the first batch: the aggregates that may be incremental in this version, and the tables that they would need.
+    candidates: Vec<Arc<IncrementalSpec>>,
+    lookups: Vec<Arc<Part>>,
+    incremental: Vec<Incremental>,
 }
 
 impl Lane {
@@ -196,7 +220,14 @@ impl Lane {
             punctuations: Arc::default(),
             source_rows: 0,
             question: None,
+            candidates: Vec::new(),
+            lookups: Vec::new(),
+            incremental: Vec::new(),
         }
+    }
+
+    pub(crate) fn with_incremental(self, specs: &[Arc<IncrementalSpec>], lookups: Vec<Arc<Part>>) -> Self {
+        Self { candidates: specs.to_vec(), lookups, ..self }
     }
 
     /// Has the rows of a hashed edge split by these destinations, and not shard by shard.
@@ -251,10 +282,17 @@ impl Lane {
         }
         self.source_rows += batch.rows();
         let punctuates = self.punctuations.binary_search(&self.source_rows).is_ok();
+        let (candidates, lookups) = (std::mem::take(&mut self.candidates), std::mem::take(&mut self.lookups));
+        let mut incremental = std::mem::take(&mut self.incremental);
         self.drive(outputs, lasting.as_ref().map_or(&[], Batch::columns), |source| {
+            let candidates = candidates.iter().filter(|_| lasting.is_some() && batch.rows() > 0);
+            incremental.extend(candidates.filter_map(|spec| Incremental::begin(spec, &lookups, &batch, source)));
+            incremental.iter_mut().for_each(|aggregate| aggregate.push(&batch));
             source.emit(batch)?;
             if punctuates { source.punctuate_readers() } else { Ok(()) }
-        })
+        })?;
+        self.incremental = incremental;
+        Ok(())
     }
 
     /// Takes what the settled rows contribute. Of the lanes that share the rows of `remainder`, exactly one must.
@@ -277,7 +315,11 @@ impl Lane {
     /// Ends the source, and appends what is left. Gives whether that was all. If not, the rest waits in a fetch: call
     /// [`Self::resume`] until it has nothing to do, and then this again.
     pub fn drain(&mut self, outputs: &mut dyn Outbox) -> Result<bool> {
-        self.drive(outputs, &[], |source| source.finish_readers())
+        let incremental = std::mem::take(&mut self.incremental);
+        self.drive(outputs, &[], |source| {
+            Incremental::finish_all(incremental, source)?;
+            source.finish_readers()
+        })
     }
 
     /// Ends the source, and appends all that is left. A lane with fetches must have been [drained](Self::drain). The
@@ -418,6 +460,9 @@ impl Downstream<'_, '_> {
 
     /// Gives rows to one reader.
     pub fn give(&mut self, reader: usize, batch: &Batch) -> Result<()> {
+        if self.readers.nodes[reader].is_bypassed {
+            return Ok(());
+        }
         self.count(self.readers.nodes[reader].position, [batch.rows(), 0]);
         let fused = self.with_fusion(reader, |fusion, next| fusion.push(batch.clone(), reader, next));
         fused.unwrap_or_else(|| self.push_unfused(reader, batch.clone()))
@@ -456,6 +501,57 @@ impl Downstream<'_, '_> {
     pub fn count(&mut self, position: usize, [rows_in, rows_out]: [usize; 2]) {
         self.ledger.stats[position].rows_in += rows_in as u64;
         self.ledger.stats[position].rows_out += rows_out as u64;
+    }
+
+    /// Gives what has been counted into and out of the operator at this position, and puts these figures in its place.
+    pub fn replace_count(&mut self, position: usize, [rows_in, rows_out]: [u64; 2]) -> [u64; 2] {
+        let stats = &mut self.ledger.stats[position];
+        [std::mem::replace(&mut stats.rows_in, rows_in), std::mem::replace(&mut stats.rows_out, rows_out)]
+    }
+
+    /// See [`OperatorStats::rows_in_doubt`].
+    pub fn count_in_doubt(&mut self, position: usize, rows: usize) {
+        self.ledger.stats[position].rows_in_doubt += rows as u64;
+    }
+
+    /// The way to [`Self::visit`] the last of the operators at these positions, if they all run in this version.
+    pub fn path_through(&self, positions: &[usize]) -> Option<Vec<usize>> {
+        let mut readers = &*self.readers;
+        let step = |&position: &usize| {
+            let reader = readers.nodes.iter().position(|node| node.position == position)?;
+            readers = &readers.nodes[reader].readers;
+            Some(reader)
+        };
+        positions.iter().map(step).collect()
+    }
+
+    pub fn nodes_along(&self, path: &[usize]) -> Vec<&Node> {
+        let mut readers = &*self.readers;
+        let step = |&reader: &usize| {
+            let node = &readers.nodes[reader];
+            readers = &node.readers;
+            node
+        };
+        path.iter().map(step).collect()
+    }
+
+    /// Has no more rows go to the aggregate at the end of `path`, or to the operators that lead only to such.
+    pub fn bypass(&mut self, path: &[usize]) {
+        self.readers.bypass(path);
+    }
+
+    /// Says how many rows those operators would have had. What the aggregate gives is counted as usual.
+    pub fn count_bypassed(&mut self, path: &[usize], counts: &[[u64; 2]]) {
+        let nodes = Vec::from_iter(self.nodes_along(path).into_iter().map(|node| (node.position, node.is_bypassed)));
+        for (at, (position, _)) in nodes.into_iter().enumerate().filter(|(_, (_, is_bypassed))| *is_bypassed) {
+            let rows_out = if at + 1 < path.len() { counts[at][1] } else { self.ledger.stats[position].rows_out };
+            self.replace_count(position, [counts[at][0], rows_out]);
+        }
+    }
+
+    /// Gives rows of the source to other `readers` than the lane's.
+    pub fn divert(&mut self, readers: &mut Readers, batch: Batch) -> Result<()> {
+        Downstream { iteration: self.iteration, position: None, readers, ledger: self.ledger }.emit(batch)
     }
 
     /// Fails if the worker has no room for so much more than the lane was last known to hold.

@@ -5,7 +5,8 @@
 //! in [`Part`]s, which keep their indexes for as long as they live.
 //!
 //! Where keys are the same in every version, operators keep what they have made of them in a [`KeyCache`]
-//! (`aggregate/numbered`, `join/fixed.rs`, `send/fixed.rs`).
+//! (`aggregate/numbered`, `join/fixed.rs`, `send/fixed.rs`). Where few rows find other matches than in the version before, only
+//! those are run (`incremental`).
 //!
 //! No result depends on the order of the rows, on how they are cut into batches, or on how a column is stored. This
 //! crate knows nothing of threads, sockets or disks.
@@ -17,6 +18,7 @@ mod cluster;
 mod coalesce;
 mod fixed;
 mod fused;
+mod incremental;
 mod join;
 mod key_cache;
 mod keys;

@@ -11,6 +11,7 @@ use crate::{
     cluster,
     coalesce::{Coalescer, Read, read_by, read_by_either, read_through},
     fused::{Fusion, FusionSpec},
+    incremental::IncrementalSpec,
     join::{
         JoinSpec,
         fetch::{Fetch, FetchSpec},
@@ -47,6 +48,7 @@ struct CompiledStage {
     /// For each of its first pipes, what that reads of the source.
     read: Vec<Read>,
     skipping: Option<Arc<SkipSpec>>,
+    incremental: Vec<Arc<IncrementalSpec>>,
 }
 
 struct CompiledPipe {
@@ -109,6 +111,7 @@ impl Program {
                 read: stage.pipes.chunks(1).map(read_by).collect(),
                 skipping: (stage.skips_settled_rows && kernels == Kernels::Fast)
                     .then(|| Arc::new(SkipSpec::new(&plan, id))),
+                incremental: if kernels == Kernels::Fast { IncrementalSpec::all(&plan, id) } else { Vec::new() },
             }
         });
         let cluster_keys = (0..plan.tables.len()).map(|table| plan.sort_key(table)).collect();
@@ -175,6 +178,7 @@ impl Program {
             iteration,
             supervisor,
         )
+        .with_incremental(&stage.incremental, tables.lookups)
     }
 
     /// Indexes one worker's rows of the table of one of [`baton_plan::Stage::fetches`].
@@ -213,6 +217,7 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
         spec: pipe.spec.clone(),
         fusion: Fusion::new(&pipe.spec),
         has_ended: false,
+        is_bypassed: false,
         position: pipe.position,
         origin: pipe.origin.clone(),
         readers: if is_last && pipe.skips_readers_at_last {

@@ -37,6 +37,8 @@ enum Apply {
     Graph(fn(Graph) -> Graph),
     /// Likewise, but it is told whether to be cautious: see [`DisabledRules::and_venturing`].
     Moves(fn(Graph, bool) -> Graph),
+    /// Likewise, but it is told whether a failure that it brings about would only cost the run a second plan.
+    Risks(fn(Graph, bool) -> Graph),
     /// It goes by sizes, so each replan decides anew. These rules run last, when each node has its scope.
     Sized(fn(Facts, Sizing) -> Facts),
     /// Likewise, but it only proposes: the cost model prices the run with it and without.
@@ -99,7 +101,7 @@ pub(crate) const RULES: &[Rule] = {
         // After ordering, as it gives nodes a second reader, and so would fix the order that was written.
         rule("reduce-by-semi-joins", Enabled, Graph(semi_join_reduction::reduce_by_semi_joins)),
         // After everything that moves nodes out of the loop, as it adds columns to the last node before the loop.
-        rule("hoist-fixed-parts", Enabled, Graph(hoist::hoist_fixed_parts)),
+        rule("hoist-fixed-parts", Enabled, Risks(hoist::hoist_fixed_parts)),
         // After hoisting, which has settled what runs once, and would take them back below a join.
         rule("compute-reasons-late", Enabled, Graph(late_reasons::compute_reasons_late)),
         // After hoisting, which would undo it, and whose costly parts may read the same features.
@@ -128,6 +130,8 @@ pub(crate) const RULES: &[Rule] = {
         // It only marks operators, and looks at no other marks.
         rule("stream-sorted-groups", Enabled, Stages(streaming::stream_sorted_groups)),
         rule(EXCHANGE_BY_MACHINE, Enabled, Layout),
+        // After `reuse-fixed-keys`, whose numbered groups it keeps the totals of.
+        rule("update-changed-rows", Enabled, Stages(incremental::update_changed_rows)),
     ]
 };
 
@@ -176,6 +180,7 @@ impl Rewritten {
         let graph = in_turns(&rules).fold(drop_unread(graph.clone()), |graph, rule| match rule {
             Apply::Graph(apply) => apply(graph),
             Apply::Moves(apply) => apply(graph, DisabledRules(sizing.disabled_rules).is_cautious()),
+            Apply::Risks(apply) => apply(graph, !sizing.tracks_errors),
             Apply::Sized(_) | Apply::Priced(_) | Apply::Layout | Apply::Stages(_) => graph,
         });
         Self { facts: Facts::of(scopes::assign_scopes(graph)), sizing, rules }
@@ -184,7 +189,7 @@ impl Rewritten {
     /// Applies the rules that go by sizes. A node that is not among the `counts` has its size guessed.
     pub fn shaped_by(&self, counts: &Counts, declines_priced_rules: bool) -> Facts {
         in_turns(&self.rules).fold(self.facts.clone(), |facts, rule| match rule {
-            Apply::Graph(_) | Apply::Moves(_) | Apply::Layout | Apply::Stages(_) => facts,
+            Apply::Graph(_) | Apply::Moves(_) | Apply::Risks(_) | Apply::Layout | Apply::Stages(_) => facts,
             Apply::Priced(_) if declines_priced_rules => facts,
             Apply::Sized(apply) | Apply::Priced(apply) => apply(facts.counted(counts), self.sizing),
         })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use baton_functions::{Failure, Signature};
+use baton_functions::{Decomposition, Failure, Signature};
 use datafusion_expr::{WindowFrameBound::CurrentRow, WindowFrameUnits};
 
 use crate::{AggregateCall, Expr, Graph, JoinKind, Node, NodeId, Relation, Window, WindowCall, WindowFunction};
@@ -158,6 +158,21 @@ impl AggregateCall {
             arguments: self.arguments.iter().map(|argument| argument.data_type.clone()).collect(),
             result: self.data_type.clone(),
         }
+    }
+
+    /// What it is, if a group's result follows from its count and one number of 64 bits, which can be kept up as rows come and go.
+    pub fn running(&self) -> Option<Decomposition> {
+        let kind = self.function.decomposition().filter(|_| !self.distinct)?;
+        let fits = match (kind, &self.arguments[..]) {
+            (Decomposition::Count, [] | [_]) => true,
+            (Decomposition::Sum | Decomposition::Mean, [Expr { data_type, .. }]) => data_type.is_signed_integer(),
+            (Decomposition::Least | Decomposition::Greatest, [Expr { data_type, .. }]) => {
+                data_type.is_signed_integer()
+                    || matches!(data_type, DataType::Float64 | DataType::Date32 | DataType::Timestamp(..))
+            }
+            _ => false,
+        };
+        fits.then_some(kind)
     }
 }
 

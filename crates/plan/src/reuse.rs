@@ -18,6 +18,9 @@ pub struct Reuse {
     /// For a join whose pairs a streaming operator groups by columns of the left side alone: those columns, the sorted one
     /// first. Where they tell the left rows apart, the join may give its pairs in an order that makes each group quick to find.
     pub row_key: Vec<usize>,
+    /// The rows of this aggregate with fixed keys follow from a prepared table and its matches in other tables, and from nothing
+    /// else of the version. So it can keep its totals, and run only the rows whose matches change. This must be true too.
+    pub is_incremental: bool,
 }
 
 impl Plan {

@@ -18,7 +18,7 @@ use baton_functions::{Grouping, ordering::canonical};
 
 pub(crate) use self::{
     call::{Call, any_nulls},
-    numbered::{FixedAggregate, NumberedSpec},
+    numbered::{Change, FixedAggregate, NumberedSpec, RunningTotals},
     partial_groups::{Condensed, PartialGroups},
     spec::{AggregateSpec, Phase},
     state_tree::{Cover, StateTree},

@@ -37,6 +37,7 @@ pub(crate) use self::{
 use crate::{
     Part, Result,
     fixed::Computed,
+    key_cache::Entries,
     keys::{Id, MISSING},
     lane::{Downstream, Operation},
     part::IndexName,
@@ -129,6 +130,19 @@ impl JoinSpec {
         }
     }
 
+    /// The same, for the table that has this index. It must keep no right rows.
+    pub fn start_with(self: &Arc<Self>, index: Arc<Index>) -> Box<dyn Operation> {
+        let no_rows = Arc::new(Part::new(self.schema.clone(), Vec::new()));
+        Box::new(Join { index: Some(index), ..Join::new(self.clone(), no_rows) })
+    }
+
+    /// The index of `right` that all its readers use. `entries` are the join's.
+    pub fn shared_index(&self, right: &Part, entries: Option<Entries>, iteration: &Iteration) -> Result<Arc<Index>> {
+        let name = IndexName { key: self.right_exprs.clone(), kernels: self.kernels };
+        let reuse = || self.fixed.as_ref()?.index(right, &entries?);
+        right.index_unless(name, reuse, |rows| self.index(rows, iteration))
+    }
+
     fn bind(&self, iteration: &Iteration) -> Result<()> {
         self.condition.iter().chain([&self.left_key]).try_for_each(|evaluator| evaluator.bind(iteration))
     }
@@ -205,10 +219,7 @@ impl Join {
         if let Some(index) = &self.index {
             return Ok(index.clone());
         }
-        let JoinSpec { right_exprs, kernels, .. } = &*self.spec;
-        let name = IndexName { key: right_exprs.clone(), kernels: *kernels };
-        let reuse = || self.spec.fixed.as_ref()?.index(&self.right, &next.entries()?);
-        let index = self.right.index_unless(name, reuse, |rows| self.spec.index(rows, next.iteration))?;
+        let index = self.spec.shared_index(&self.right, next.entries(), next.iteration)?;
         Ok(self.index.insert(index).clone())
     }
 

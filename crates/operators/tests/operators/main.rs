@@ -6,6 +6,7 @@ mod carried;
 mod fetch;
 mod fused;
 mod harness;
+mod incremental;
 mod join;
 mod lane;
 mod model;

@@ -270,7 +270,7 @@ fn a_large_sorted_shard_is_streamed_and_sent_in_pieces() {
         let aggregate = Operator::Aggregate(Aggregation { keys: table.columns(0..random.random_range(1..3)), calls });
         let chain = Chain { route: Route::Hash(vec![0]), ..Chain::new(vec![aggregate]) };
         let reuse =
-            Reuse { has_fixed_keys: random.random(), fixed_calls: vec![1, 3], is_streaming: true, row_key: vec![] };
+            Reuse { has_fixed_keys: random.random(), fixed_calls: vec![1, 3], is_streaming: true, ..Reuse::default() };
         let [grouped, sent] = [chain, Chain { route: Route::Hash(vec![1, 0]), ..Chain::new(Vec::new()) }]
             .map(|chain| Stages::new(&chain, &table.types, Scope::Once, &reuse));
         for version in 1..=3 {

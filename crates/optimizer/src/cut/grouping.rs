@@ -1,48 +1,97 @@
 //! The operators that need all rows of a group in one lane. Each first shrinks what it has to send.
 
 use baton_plan::{
-    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, SortKey, Top, Window, WindowCall,
+    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, Scope, SortKey, Source, Target,
+    Top, Window, WindowCall,
 };
 
 use super::{Cutter, Home, flow::Flow, row_counters::Spot};
 use crate::layout::Move;
 
+/// Each branch of a union that is aggregated by itself has an edge of its own.
+const MOST_BRANCHES: usize = 4;
+
 impl Cutter<'_> {
     /// `GROUP BY`, with only the calls that are needed.
     pub(super) fn aggregate(&mut self, node: NodeId, input: NodeId, aggregation: &Aggregation, home: Home) -> Flow {
         let method = &self.layout[node].method;
-        let flow = if method.is_partial { self.flow(input, home) } else { self.arrive(node, 0, home) };
+        let flows = if method.is_partial { self.branches(input, home) } else { vec![self.arrive(node, 0, home)] };
         let key_count = aggregation.keys.len();
         let called: Vec<usize> = self.facts.needs.outputs[node].range(key_count..).copied().collect();
-        let bind_call = |column: &usize| {
-            let call = &aggregation.calls[column - key_count];
-            AggregateCall {
-                arguments: call.arguments.iter().map(|argument| flow.bind(argument)).collect(),
-                ..call.clone()
+        let bind = |flow: &Flow| {
+            let bind_call = |column: &usize| {
+                let call = &aggregation.calls[column - key_count];
+                AggregateCall {
+                    arguments: call.arguments.iter().map(|argument| flow.bind(argument)).collect(),
+                    ..call.clone()
+                }
+            };
+            Aggregation {
+                keys: aggregation.keys.iter().map(|key| flow.bind(key)).collect(),
+                calls: called.iter().map(bind_call).collect(),
             }
         };
-        let bound = Aggregation {
-            keys: aggregation.keys.iter().map(|key| flow.bind(key)).collect(),
-            calls: called.iter().map(bind_call).collect(),
-        };
-        let columns: Vec<usize> = (0..key_count).chain(called).collect();
+        let (bound, columns) = (bind(&flows[0]), Vec::from_iter((0..key_count).chain(called.iter().copied())));
         if !method.is_partial {
-            return self.produce(node, &flow, Operator::Aggregate(bound), columns);
+            return self.produce(node, &flows[0], Operator::Aggregate(bound), columns);
         }
 
-        let mut partial = self.produce(node, &flow, Operator::PartialAggregate(bound.clone()), columns.clone());
+        let partial = |flow| self.produce(node, flow, Operator::PartialAggregate(bind(flow)), columns.clone());
+        let mut partials = Vec::from_iter(flows.iter().map(partial));
         let position = |key: &Expr| aggregation.keys.iter().position(|other| other == key).expect("it is a key");
         let (route, placement) = match &method.moves[0] {
             Move::Hash(keys) => (Route::Hash(keys.iter().map(position).collect()), Placement::Sharded),
             _ => (Route::Coordinator, Placement::Coordinator),
         };
         if let (Route::Hash(keys), true) = (&route, method.is_by_machine) {
-            let near = self.draft.stream_tap(partial.tap, Route::Combine(keys.clone()), placement, &self.owner(node));
-            partial = self.produce(node, &partial.at(near), Operator::PartialMerge(bound.clone()), columns.clone());
+            let near = self.meet(node, &partials, Route::Combine(keys.clone()), placement);
+            partials = vec![self.produce(node, &near, Operator::PartialMerge(bound.clone()), columns.clone())];
         }
-        let arrived = partial.at(self.draft.stream_tap(partial.tap, route, placement, &self.owner(node)));
-        self.count_arrival(node, 0, Spot::Tap(arrived.tap));
+        let arrived = self.meet(node, &partials, route, placement);
+        if partials.len() == 1 {
+            self.count_arrival(node, 0, Spot::Tap(arrived.tap));
+        }
         self.produce(node, &arrived, Operator::MergeAggregate(bound), columns)
+    }
+
+    /// The rows of a node, or else of each branch if it picks columns of a union in the loop. In the union's own stage no
+    /// lane would get the same rows twice, and so no key would be fixed.
+    fn branches(&mut self, node: NodeId, home: Home) -> Vec<Flow> {
+        let (graph, layout) = (self.graph, self.layout);
+        let may_be_split = |branches: &[NodeId]| {
+            let is_spread = |branch: &NodeId| !layout[*branch].spread.is_one_lane();
+            branches.len() <= MOST_BRANCHES && branches.iter().all(is_spread)
+        };
+        let (mut below, mut picked) = (node, Vec::from_iter(0..graph.width(node)));
+        while self.scope(below) == Scope::EachVersion && self.facts.scoped.handed_over(below).is_none() {
+            match &graph.nodes[below].relation {
+                Relation::Union(branches) if may_be_split(branches) && self.union_is_a_stage(below) => {
+                    return branches.iter().map(|branch| self.flow(*branch, home).picking(&picked)).collect();
+                }
+                relation if let Some((input, columns)) = relation.as_renaming() => {
+                    picked.iter_mut().for_each(|column| *column = columns[*column]);
+                    below = input;
+                }
+                _ => break,
+            }
+        }
+        vec![self.flow(node, home)]
+    }
+
+    /// Unless its inputs are scanned together.
+    fn union_is_a_stage(&mut self, union: NodeId) -> bool {
+        let tap = self.flow(union, Home::Coordinator).tap;
+        matches!(self.draft.stage(tap).source, Source::Edges)
+    }
+
+    /// The partial groups of all these flows, in one new stage.
+    fn meet(&mut self, node: NodeId, partials: &[Flow], route: Route, placement: Placement) -> Flow {
+        let owner = self.owner(node);
+        let met = self.draft.stream_tap(partials[0].tap, route.clone(), placement, &owner);
+        for partial in &partials[1..] {
+            self.draft.send(partial.tap, route.clone(), Target::Stage(self.draft.taps[met].stage), &owner);
+        }
+        partials[0].at(met)
     }
 
     /// Window functions, with only the calls that are needed.

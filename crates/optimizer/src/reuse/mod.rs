@@ -2,6 +2,7 @@
 //! [`baton_plan::Reuse`].
 
 pub(crate) mod fixed_keys;
+pub(crate) mod incremental;
 pub(crate) mod streaming;
 
 use std::collections::BTreeSet;

@@ -57,11 +57,19 @@ pub(super) fn widen(graph: &mut Graph, node: &Node, wide: &[NodeId]) -> NodeId {
     let added = |side: usize| fields_of(&graph.nodes[wide[side]].schema).split_off(graph.width(narrow[side]));
     let fields: Vec<_> = fields_of(&node.schema).into_iter().chain((0..sides).flat_map(added)).collect();
     let (left_width, left_added) = (graph.width(narrow[0]), added(0).len());
+    let right_width = narrow.get(1).map_or(0, |right| graph.width(*right));
     match &mut copy.relation {
         Relation::Project(input, exprs) => exprs.extend(graph.columns(*input).split_off(left_width)),
         Relation::Join(_, _, join) if left_added > 0 => {
             let moved = |column: usize| if column < left_width { column } else { column + left_added };
-            join.condition = join.condition.take().map(|condition| condition.renumbered(moved));
+            // The condition may name the added columns, those of the left first, as if they came after both sides.
+            let pair = left_width + right_width;
+            let placed = |at: usize| match at.checked_sub(pair) {
+                Some(added) if added < left_added => left_width + added,
+                Some(_) => at,
+                None => moved(at),
+            };
+            join.condition = join.condition.take().map(|condition| condition.renumbered(placed));
             let own = node.schema.fields().len();
             let positions: Vec<usize> = (0..own)
                 .map(moved)

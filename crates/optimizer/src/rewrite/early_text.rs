@@ -23,6 +23,7 @@ pub(crate) fn search_text_early(graph: Graph) -> Graph {
         is_reader: varying_nodes(&graph).into_iter().enumerate().map(is_reader).collect(),
         is_wanted: summarises_text,
         split: None,
+        may_fail: false,
     };
     move_parts(graph, goal)
 }

@@ -1,11 +1,11 @@
 //! Computes once the costly parts of an expression that do not depend on the version.
 //!
 //! In `rule_score(rules) + least(99, amount_cents / 10000)` the second term becomes a column of the prepared table,
-//! and is passed up through whatever lies between. A part that can fail moves only if the first iteration would have
-//! evaluated it for every prepared row anyway.
+//! and is passed up through whatever lies between. A part that can fail stays behind a condition that may be its guard.
+//! A join is no guard, and nor is anything for a function that merely makes a text of a text.
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, ExprKind, Graph, JoinKind, Node, NodeId, Relation, columns_of};
+use baton_plan::{Expr, ExprKind, Graph, Join, Node, NodeId, Relation, columns_of, fields_of, holds_text, schema_of};
 use datafusion_expr::Operator;
 
 use super::{
@@ -16,11 +16,12 @@ use super::{
 
 /// A prepared column takes memory, and must be read. It has to save at least this many simple steps.
 const LEAST_EFFORT: usize = Expr::CALL_EFFORT;
-/// If a filter keeps one row in twenty, so many iterations see as many rows as there are.
-const LEAST_ITERATIONS_PAST_FILTER: u64 = 20;
+/// To search every text once costs about as much as to read them all. From so many iterations on that is the smaller risk,
+/// however few rows a filter keeps.
+const LEAST_ITERATIONS_PAST_FILTER: u64 = 4;
 
 /// Moves such parts into the nodes that run once.
-pub(crate) fn hoist_fixed_parts(graph: Graph) -> Graph {
+pub(crate) fn hoist_fixed_parts(graph: Graph, may_fail: bool) -> Graph {
     if graph.iterations <= 1 {
         return graph;
     }
@@ -28,7 +29,10 @@ pub(crate) fn hoist_fixed_parts(graph: Graph) -> Graph {
     // A node that only picks columns is left with its reader, and so does not run once.
     let is_target: Vec<bool> = nodes.map(|(node, varies)| !varies && node.relation.as_renaming().is_none()).collect();
     let is_reader = is_target.iter().map(|is_target| !is_target).collect();
-    move_parts(graph, Goal { is_target, is_reader, is_wanted: |part| part.effort() >= LEAST_EFFORT, split: None })
+    move_parts(
+        graph,
+        Goal { is_target, is_reader, is_wanted: |part| part.effort() >= LEAST_EFFORT, split: None, may_fail },
+    )
 }
 
 /// Which fixed parts are to move, and where to.
@@ -40,6 +44,8 @@ pub(super) struct Goal {
     pub is_wanted: fn(&Expr) -> bool,
     /// If it is set, a part moves only as far as this takes it apart at the target.
     pub split: Option<Split>,
+    /// Whether a part may fail for a row that it need not have seen. The plan that tracks errors has no other to fall back on.
+    pub may_fail: bool,
 }
 
 /// Gives what is to be computed at the target, and what the reader then computes from that, as its column 0.
@@ -52,15 +58,17 @@ pub(super) fn move_parts(mut graph: Graph, goal: Goal) -> Graph {
     let mut reads_extras = vec![false; graph.nodes.len()];
     let mut rewritten = graph.nodes.clone();
     for (id, node) in rewritten.iter_mut().enumerate() {
-        if let Relation::Project(input, _) | Relation::Filter(input, _) | Relation::Aggregate(input, _) = node.relation
-            && hoister.goal.is_reader[id]
-        {
-            let is_projection = matches!(node.relation, Relation::Project(..));
-            for expr in
-                node.relation.exprs_mut().into_iter().filter(|expr| !(is_projection && expr.as_column().is_some()))
-            {
-                reads_extras[id] |= hoister.replace_parts(&graph, id, input, expr, Use::Certain);
-            }
+        let (inputs, is_plain) = (node.relation.inputs(), hoister.goal.split.is_none());
+        let exprs = match &mut node.relation {
+            _ if !hoister.goal.is_reader[id] => Vec::new(),
+            Relation::Project(_, exprs) => exprs.iter_mut().filter(|expr| expr.as_column().is_none()).collect(),
+            Relation::Join(_, _, join) if is_plain => join.condition.iter_mut().collect(),
+            relation @ Relation::Window(..) if is_plain => relation.exprs_mut(),
+            relation @ (Relation::Filter(..) | Relation::Aggregate(..)) => relation.exprs_mut(),
+            _ => Vec::new(),
+        };
+        for expr in exprs {
+            reads_extras[id] |= hoister.replace_parts(&graph, id, &inputs, expr, Use::Certain);
         }
     }
     if !reads_extras.contains(&true) {
@@ -107,7 +115,7 @@ enum Extra {
 /// How a part is used where it is now.
 #[derive(Clone, Copy, PartialEq)]
 enum Use {
-    /// It is evaluated for every row.
+    /// No condition keeps it from a row.
     Certain,
     /// It may be left out for some rows.
     Possible,
@@ -128,15 +136,17 @@ struct Hoister {
 }
 
 impl Hoister {
-    /// Replaces the largest parts that can move by extras of `input`, and says whether there were any.
-    fn replace_parts(&mut self, graph: &Graph, reader: NodeId, input: NodeId, expr: &mut Expr, used: Use) -> bool {
+    /// Replaces the largest parts that can move by extras of `inputs`, and says whether there were any. Those come after
+    /// the columns of all inputs; and where there are two, they take turns.
+    fn replace_parts(&mut self, graph: &Graph, reader: NodeId, inputs: &[NodeId], expr: &mut Expr, used: Use) -> bool {
         if !expr.depends_on_version()
             && (used == Use::InPlaceOfText || (self.goal.is_wanted)(expr))
-            && !columns_of([&*expr]).is_empty()
-            && !columns_of([&*expr]).into_iter().any(|column| self.is_stuck[input][column])
-            && let Some((position, rest)) = self.request(graph, reader, input, expr.clone(), used)
+            && let Some((side, part)) = of_one_side(graph, inputs, expr)
+            && !columns_of([&part]).into_iter().any(|column| self.is_stuck[inputs[side]][column])
+            && let Some((position, rest)) = self.request(graph, reader, inputs[side], part, used)
         {
-            *expr = rest.renumbered(|_| graph.width(input) + position);
+            let width: usize = inputs.iter().map(|input| graph.width(*input)).sum();
+            *expr = rest.renumbered(|_| width + position * inputs.len() + side);
             return true;
         }
         // Rules remember what they have found in a prepared column.
@@ -158,7 +168,7 @@ impl Hoister {
                 Use::InPlaceOfText => Use::Possible,
                 used => used.unless(position >= certain_children),
             };
-            has_changed |= self.replace_parts(graph, reader, input, child, used);
+            has_changed |= self.replace_parts(graph, reader, inputs, child, used);
         }
         has_changed
     }
@@ -175,15 +185,16 @@ impl Hoister {
                 return None;
             }
             let Descent { side, input, mut exprs } = descend(graph, node, &[expr], is_fixed)?;
-            let keeps_rows = keeps_rows_at_first(graph, node, side);
-            let (position, rest) = self.request(graph, reader, input, exprs.pop()?, used.unless(!keeps_rows))?;
+            let used = used.unless(may_guard(&graph.nodes[node].relation));
+            let (position, rest) = self.request(graph, reader, input, exprs.pop()?, used)?;
             (Extra::Passed { side, position }, rest)
         } else {
             let (expr, rest) = match self.goal.split {
                 Some(split) => split(&expr)?,
                 None => (expr.clone(), Expr::column(0, expr.data_type)),
             };
-            (used == Use::Certain || !expr.can_fail()).then_some(())?;
+            let is_bearable = || self.goal.may_fail && (used == Use::Certain || !needs_guard(&expr));
+            (!expr.can_fail() || is_bearable()).then_some(())?;
             let known =
                 self.extras[node].iter().find(|extra| matches!(extra, Extra::Computed(known, _) if *known == expr));
             (known.cloned().unwrap_or(Extra::Computed(expr, reader)), rest)
@@ -225,6 +236,24 @@ impl Hoister {
             let narrow = graph.add(node);
             return (narrow, narrow);
         }
+        if let Relation::Window(input, _) = node.relation {
+            let (width, added) = (graph.width(input), graph.width(wide_inputs[0]) - graph.width(input));
+            let mut fields = fields_of(&node.schema);
+            fields.splice(..width, fields_of(&graph.nodes[wide_inputs[0]].schema));
+            let mut wide = Node { schema: schema_of(fields), ..node.clone() };
+            *wide.relation.inputs_mut()[0] = wide_inputs[0];
+            let wide = graph.add(wide);
+            let mut columns = graph.columns(wide);
+            columns.drain(width..width + added);
+            let narrow = graph.add(Node { relation: Relation::Project(wide, columns), ..node });
+            return (narrow, narrow);
+        }
+        if let Relation::Join(left, right, Join { condition: Some(condition), .. }) = &mut node.relation {
+            let (width, of_left) =
+                (graph.width(*left) + graph.width(*right), graph.width(wide_inputs[0]) - graph.width(*left));
+            let placed = |extra: usize| width + extra / 2 + extra % 2 * of_left;
+            *condition = condition.renumbered(|column| column.checked_sub(width).map_or(column, placed));
+        }
         let all = widen(graph, &node, wide_inputs);
         (cut_back(graph, &node, all), self.pick_extras(graph, originals, old, all))
     }
@@ -249,30 +278,29 @@ impl Hoister {
 fn is_worth_all_rows(graph: &Graph, expr: &Expr, filter: &Expr) -> bool {
     let reads_text = expr.any(&|part| part.as_column().is_some() && part.data_type == DataType::Utf8);
     let has_gate = filter.conjuncts().into_iter().any(|part| columns_of([part]).is_empty());
-    reads_text && expr.data_type == DataType::Boolean && !has_gate && graph.iterations >= LEAST_ITERATIONS_PAST_FILTER
+    reads_text && !has_gate && graph.iterations >= LEAST_ITERATIONS_PAST_FILTER
 }
 
-/// Whether, in the first iteration, each row of a node's input at position `side` comes out of it.
-fn keeps_rows_at_first(graph: &Graph, node: NodeId, side: usize) -> bool {
-    let relation = &graph.nodes[node].relation;
-    let Relation::Join(left, right, join) = relation else { return matches!(relation, Relation::Project(..)) };
-    match join.kind {
-        JoinKind::Left | JoinKind::Mark => side == 0,
-        JoinKind::Inner if join.keys.is_empty() && join.condition.is_none() => {
-            has_a_row_at_first(graph, *[right, left][side])
-        }
-        _ => false,
+/// The input whose columns are all that `expr` reads, and `expr` over those.
+fn of_one_side(graph: &Graph, inputs: &[NodeId], expr: &Expr) -> Option<(usize, Expr)> {
+    let (columns, width) = (columns_of([expr]), graph.width(inputs[0]));
+    match (*columns.first()? < width, *columns.last()? < width) {
+        (_, true) => Some((0, expr.clone())),
+        (false, _) => Some((1, expr.renumbered(|column| column - width))),
+        _ => None,
     }
 }
 
-fn has_a_row_at_first(graph: &Graph, mut node: NodeId) -> bool {
-    loop {
-        node = match &graph.nodes[node].relation {
-            Relation::State(state) | Relation::NewestState(state) => graph.state[*state].start,
-            Relation::Project(input, _) => *input,
-            Relation::Values(rows) => return !rows.is_empty(),
-            Relation::Aggregate(_, aggregation) => return aggregation.keys.is_empty(),
-            relation => return matches!(relation, Relation::Single(_)),
-        }
-    }
+/// Whether it may have been written to keep rows from what follows. A join's condition may be that of a `WHERE`.
+fn may_guard(relation: &Relation) -> bool {
+    matches!(relation, Relation::Filter(..) | Relation::Join(_, _, Join { condition: Some(_), .. }))
+}
+
+/// Whether some values are to be expected to make it fail. What finds a part of a text fails only for bad constants or a huge result.
+fn needs_guard(expr: &Expr) -> bool {
+    let is_of_texts = |part: &Expr| {
+        matches!(&part.kind, ExprKind::Function(_, arguments) if arguments.first().is_some_and(|it| holds_text(&it.data_type)))
+            && (holds_text(&part.data_type) || part.data_type == DataType::Boolean)
+    };
+    expr.can_fail() && expr.any(&|part| !part.is_total() && !is_of_texts(part))
 }

@@ -36,6 +36,7 @@ pub(crate) fn narrow_features(graph: Graph) -> Graph {
         is_reader: (0..varies.len()).map(is_reader).collect(),
         is_wanted: |part| part.as_column().is_some() && part.data_type == DataType::Float64,
         split: Some(|value| split(value, MOST_STEPS)),
+        may_fail: false,
     };
     move_parts(graph, goal)
 }

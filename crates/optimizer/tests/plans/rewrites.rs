@@ -106,13 +106,15 @@ fn a_filter_that_can_fail_goes_below_a_join_but_not_ahead_of_its_guard() {
 }
 
 #[test]
-fn a_part_that_can_fail_is_prepared_only_if_every_row_meets_it() {
+fn a_part_that_can_fail_is_prepared_only_if_no_condition_guards_it() {
     let part = "amount_cents // line_items";
     let plan = |select: &str| with_steps(&[&format!("out: SELECT {select}")]);
     assert!(runs_once(&plan(&format!("$iteration + {part} AS x FROM claims")), part));
     assert!(runs_once(&plan(&format!("cutoff + {part} AS x FROM claims CROSS JOIN bar")), part));
     assert!(!runs_once(&plan(&format!("CASE WHEN $last THEN {part} END AS x FROM claims")), part));
-    assert!(!runs_once(&plan(&format!("cutoff + {part} AS x FROM claims JOIN bar USING (region)")), part));
+    assert!(runs_once(&plan(&format!("cutoff + {part} AS x FROM claims JOIN bar USING (region)")), part));
+    assert!(!runs_once(&plan(&format!("{part} AS x FROM claims JOIN bar ON line_items > cutoff")), part));
+    assert!(!runs_once(&plan(&format!("{part} AS x FROM claims WHERE line_items > $iteration")), part));
     assert!(runs_once(
         &plan("cutoff + amount_cents // 7 AS x FROM claims JOIN bar USING (region)"),
         "amount_cents // 7"

@@ -129,6 +129,10 @@ const OPTIONAL: &[(&str, &str)] = &[
         "exchange-by-machine",
         "out: SELECT max(day * $iteration) AS x FROM claims GROUP BY (policy_id + $iteration) % 200000",
     ),
+    (
+        "update-changed-rows",
+        "out: SELECT provider_id, count(*) AS x FROM claims JOIN cases USING (claim_id) WHERE is_open GROUP BY 1",
+    ),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
@@ -206,6 +210,35 @@ fn a_plan_that_ventures_nothing_moves_no_join_but_to_avoid_a_cross_join() {
                   WHERE a.claim_id = c.claim_id AND p.policy_id = c.policy_id + 1";
     assert!(explain(listed, without("all")).contains("cross join"));
     assert!(!explain(listed, cautious).contains("cross join"));
+}
+
+#[test]
+fn a_fixed_search_of_a_text_runs_once_wherever_it_is_written() {
+    let word = "lower(regexp_match(notes, '^(\\w+)')[1])";
+    let from = "FROM claims JOIN bar USING (region)";
+    for query in [
+        format!("SELECT cutoff, {word} AS x {from}"),
+        format!("SELECT {word} AS x {from} WHERE day > cutoff"),
+        format!("SELECT CASE WHEN day > cutoff THEN {word} END AS x {from}"),
+        format!("SELECT claim_id {from} WHERE length({word}) > cutoff"),
+        format!("SELECT claim_id FROM bar LEFT JOIN claims ON length({word}) > cutoff"),
+        format!("SELECT lag({word}) OVER (PARTITION BY policy_id ORDER BY day * cutoff) AS x {from}"),
+        format!("SELECT {word} AS x, sum(cutoff) AS n {from} GROUP BY 1"),
+    ] {
+        let plan = explain(&format!("out: {query}"), sizing(4));
+        let (once, in_loop) = plan.split_once("In each iteration\n").unwrap_or_else(|| panic!("{plan}"));
+        assert!(once.contains("regexp_match") && !in_loop.contains("notes"), "{query}\n{plan}");
+    }
+}
+
+#[test]
+fn the_branches_of_a_union_keep_their_fixed_keys() {
+    let plan = explain(
+        "both: SELECT policy_id AS id, day * $iteration AS x FROM claims UNION ALL SELECT claim_id, $iteration FROM cases\n\
+         out: SELECT id, min(x) AS x FROM both GROUP BY id",
+        sizing(4),
+    );
+    assert_eq!(plan.matches("over its own rows (numbered once)").count(), 2, "{plan}");
 }
 
 #[test]

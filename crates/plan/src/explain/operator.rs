@@ -67,6 +67,7 @@ pub(super) fn reuse(Pipe { operator, reuse, .. }: &Pipe) -> String {
         fixed
             .into_iter()
             .chain(reuse.is_streaming.then_some("streaming"))
+            .chain(reuse.is_incremental.then_some("incremental"))
             .chain(reuse.row_key.first().map(|_| "in layers")),
     );
     if notes.is_empty() { notes } else { format!(" ({notes})") }

@@ -16,7 +16,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{topology::Topology, version::Opened};
+use super::{
+    differences::{self, Incoming, Outgoing, ReceivedBases, SentBases, Varying},
+    topology::Topology,
+    version::Opened,
+};
 use crate::{
     memory::{Counted, Memory},
     message::Fault,
@@ -24,7 +28,7 @@ use crate::{
 
 /// Begins a frame that has an [`Envelope`]. No encoded batch begins so, as this is a count with a needless byte.
 const TAG: [u8; 2] = [0x80, 0];
-/// All senders together may use this part of a receiver's memory for tables, and the edges within its machine as much again.
+/// All senders together may use this part of a receiver's memory for tables, the edges within its machine as much again, and so may [`differences`].
 const BUDGET_DIVISOR: usize = 8;
 /// What keeping one set of columns costs beside their values.
 const ENTRY_BYTES: usize = 512;
@@ -41,7 +45,7 @@ struct Envelope {
     fixed: Option<Bytes>,
     /// An encoded column that says which of their rows the batch has, unless it has all.
     mask: Option<Bytes>,
-    others: Bytes,
+    others: Varying,
 }
 
 /// Whether a frame has its fixed columns apart, so that only its receiver can decode it.
@@ -60,9 +64,22 @@ pub(super) struct SentColumns {
 
 #[derive(Default)]
 struct Sent {
-    /// By edge, first receiver and digest: the first version that has sent them.
-    versions: HashMap<(EdgeId, Rank, u128), Version>,
-    bytes: HashMap<Rank, [usize; 2]>,
+    /// By edge, first receiver and digest: the first version that has sent them, and the values that were beside them.
+    versions: HashMap<(EdgeId, Rank, u128), (Version, SentBases)>,
+    bytes: HashMap<Rank, [usize; 3]>,
+    bases: u64,
+}
+
+/// The part of a receiver's budget that is for [`differences`].
+const BASES_POOL: usize = 2;
+
+impl Sent {
+    /// Takes so many bytes of one pool of each of the `receivers`, unless that would use more than the `most`.
+    fn charge(&mut self, receivers: &[Rank], (pool, most): (usize, usize), bytes: usize) -> bool {
+        let fits = receivers.iter().all(|to| self.bytes.get(to).map_or(0, |used| used[pool]) + bytes <= most);
+        receivers.iter().filter(|_| fits).for_each(|&to| self.bytes.entry(to).or_default()[pool] += bytes);
+        fits
+    }
 }
 
 impl SentColumns {
@@ -99,25 +116,39 @@ impl SentColumns {
             if opened.executor.has_grid() { opened.work.complete_through } else { version.saturating_sub(1) };
         let (digest, fixed) = (lineage.digest(), Batch::new(lineage.bases().to_vec(), lineage.base_rows()));
         let (name, fixed_bytes) = ((edge, receivers[0], digest), fixed.bytes() + ENTRY_BYTES);
-        let mut sent = self.sent.lock();
-        if !sent.versions.contains_key(&name) {
-            let pool = usize::from(opened.executor.plan.edges[edge].route.is_within_machine());
-            let used = |to| sent.bytes.get(to).map_or(0, |bytes| bytes[pool]);
-            if receivers.iter().any(|to| used(to) + fixed_bytes > self.most_bytes_each[pool]) {
-                return None;
-            }
-            receivers.iter().for_each(|&to| sent.bytes.entry(to).or_default()[pool] += fixed_bytes);
+        let (executor, is_near) = (&opened.executor, opened.executor.plan.edges[edge].route.is_within_machine());
+        let others = batch.project(&Vec::from_iter((0..batch.columns().len()).filter(|at| !positions.contains(at))));
+        // Over loopback a byte costs less than its difference, unless so many workers share the host that they are a grid.
+        let are_bytes_dear = !is_near && (!executor.plan.sizing.is_loopback || executor.has_grid());
+        let base = are_bytes_dear.then(|| differences::as_base(&others)).flatten();
+
+        let (mut sent, pool) = (self.sent.lock(), usize::from(is_near));
+        if !sent.versions.contains_key(&name)
+            && !sent.charge(receivers, (pool, self.most_bytes_each[pool]), fixed_bytes)
+        {
+            return None;
         }
-        let first = *sent.versions.entry(name).and_modify(|first| *first = version.min(*first)).or_insert(version);
+        let (first, mut bases) = sent.versions.remove(&name).unwrap_or((version, SentBases::default()));
+        let (first, released) = (first.min(version), bases.release(arrived_through));
+        let freed: usize = released.iter().map(|base| base.bytes() + ENTRY_BYTES).sum();
+        receivers.iter().for_each(|&to| sent.bytes.entry(to).or_default()[BASES_POOL] -= freed);
+        let has_room = |base: &&Batch| {
+            bases.has_room()
+                && sent.charge(receivers, (BASES_POOL, self.most_bytes_each[0]), base.bytes() + ENTRY_BYTES)
+        };
+        let kept = base.as_ref().filter(has_room).map(|base| {
+            sent.bases += 1;
+            bases.keep((version, (executor.topology.rank as u64) << 48 | sent.bases), base, &executor.memory)
+        });
+        sent.versions.insert(name, (first, bases));
         drop(sent);
-        let others: Vec<usize> = (0..batch.columns().len()).filter(|at| !positions.contains(at)).collect();
         let envelope = Envelope {
             digest,
             positions: positions.clone(),
             fixed_bytes,
             fixed: (first == version || first > arrived_through).then(|| encode(&fixed)),
             mask: lineage.mask().map(|mask| encode(&Batch::new(vec![Column::from_bools(mask, None)], fixed.rows()))),
-            others: encode(&batch.project(&others)),
+            others: Outgoing { rows: base.unwrap_or(others), released, kept }.encode(&encode),
         };
         Some([&TAG[..], &codec::encode(&envelope)].concat().into())
     }
@@ -126,7 +157,7 @@ impl SentColumns {
 /// What a worker has been sent in this epoch, by digest.
 pub(super) struct ReceivedColumns {
     memory: Arc<Memory>,
-    received: Mutex<HashMap<u128, Arc<Received>>>,
+    received: Mutex<(HashMap<u128, Arc<Received>>, ReceivedBases)>,
 }
 
 /// They are decoded on a compute thread, when they are first needed.
@@ -137,7 +168,12 @@ struct Received {
 }
 
 /// A frame, and the fixed columns that it names.
-pub(super) struct FixedRows(Envelope, Arc<Received>);
+pub(super) struct FixedRows {
+    positions: Vec<usize>,
+    mask: Option<Bytes>,
+    fixed: Arc<Received>,
+    others: Arc<Incoming>,
+}
 
 impl ReceivedColumns {
     pub fn new(memory: Arc<Memory>) -> Self {
@@ -147,16 +183,21 @@ impl ReceivedColumns {
     /// Must be called for each frame as it arrives. `None` if it is no sound envelope, and then it is decoded as a batch,
     /// which fails unless it is one.
     pub fn open(&self, frame: &Bytes) -> Option<FixedRows> {
-        let mut envelope: Envelope = codec::decode(frame.strip_prefix(&TAG)?).ok()?;
-        let mut received = self.received.lock();
-        if let Some(fixed) = envelope.fixed.take() {
-            received.entry(envelope.digest).or_insert_with(|| {
-                let _counted = self.memory.count(envelope.fixed_bytes);
+        let Envelope { digest, positions, fixed_bytes, fixed, mask, others } =
+            codec::decode(frame.strip_prefix(&TAG)?).ok()?;
+        let (received, bases) = &mut *self.received.lock();
+        if let Some(fixed) = fixed {
+            received.entry(digest).or_insert_with(|| {
+                let _counted = self.memory.count(fixed_bytes);
                 Arc::new(Received { encoded: Mutex::new(Some(fixed)), decoded: OnceLock::new(), _counted })
             });
         }
-        let columns = received.get(&envelope.digest)?.clone();
-        Some(FixedRows(envelope, columns))
+        Some(FixedRows {
+            positions,
+            mask,
+            fixed: received.get(&digest)?.clone(),
+            others: bases.open(others, &self.memory),
+        })
     }
 }
 
@@ -166,7 +207,7 @@ impl FixedRows {
     }
 
     fn try_decode(self) -> Option<Batch> {
-        let Self(Envelope { positions, mask, others, .. }, received) = self;
+        let Self { positions, mask, fixed: received, others } = self;
         let decode = || {
             let batch = Batch::decode(received.encoded.lock().take()?).ok()?;
             batch.columns().iter().for_each(Column::fix);
@@ -177,7 +218,7 @@ impl FixedRows {
             let mask = Batch::decode(mask).ok().filter(|mask| mask.rows() == fixed.rows())?;
             fixed = fixed.filter(mask.columns().first()?.bools()?);
         }
-        let others = Batch::decode(others).ok().filter(|others| others.rows() == fixed.rows())?;
+        let others = others.decode().filter(|others| others.rows() == fixed.rows())?;
         let mut columns = others.columns().to_vec();
         for (&position, column) in positions.iter().zip(fixed.columns()) {
             (position <= columns.len()).then(|| columns.insert(position, column.clone()))?;

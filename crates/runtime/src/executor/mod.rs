@@ -8,7 +8,8 @@
 //! has a current state or a current version: the only way to an operator is through that task.
 //!
 //! - The way of a row: `stage`, `lane`, `topology`, `outlet`, `inlet`; and into `tables` by `fill` and `arrange`.
-//!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version.
+//!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version,
+//!   and `differences` only what has changed of the rest.
 //!   `urgency` has a long step end for a job of an older version. `outline` has what all versions know of a stage.
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
@@ -28,6 +29,7 @@ mod carried;
 mod carried_files;
 mod condense;
 mod departure;
+mod differences;
 mod effort;
 mod feedback;
 mod fetch;

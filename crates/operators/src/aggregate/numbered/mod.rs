@@ -7,6 +7,7 @@
 
 mod learning;
 mod numbering;
+mod running;
 mod spec;
 mod totals;
 
@@ -14,10 +15,13 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use baton_columns::{Batch, Iteration, Lineage};
 
-pub(crate) use self::spec::NumberedSpec;
 use self::{
     learning::{Learned, Learning},
     totals::{Rows, Totals},
+};
+pub(crate) use self::{
+    running::{Change, RunningTotals},
+    spec::NumberedSpec,
 };
 use super::Aggregate;
 use crate::{

@@ -206,13 +206,13 @@ fn update<'a>(
 }
 
 /// A digest of a key and of the `inputs` beside it, if all are fixed and no row of them has been dropped.
-fn whole_digest(key: &Lineage, inputs: &Batch) -> Option<u128> {
+pub(super) fn whole_digest(key: &Lineage, inputs: &Batch) -> Option<u128> {
     let all = key.is_whole().then(|| Lineage::of(&[key.bases(), inputs.columns()].concat()))??;
     all.is_whole().then(|| all.digest())
 }
 
 /// A sum would not do, as batches can be made up whose digests have a given sum.
-fn in_any_order(mut digests: Vec<u128>) -> u128 {
+pub(super) fn in_any_order(mut digests: Vec<u128>) -> u128 {
     digests.sort_unstable();
     Digest::of_value(digests).0
 }
