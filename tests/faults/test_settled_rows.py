@@ -104,3 +104,21 @@ def test_the_survivors_of_a_death_keep_their_boxes_and_run_the_rows_that_they_ga
         # The figures of the dead worker have gone with it.
         assert before >= ROWS and rows_in_passes(fleet, run) < before * (WORKERS - 1) / WORKERS + ROWS / 2
         check(fleet, run, data, text(iterations=fleet.status(run)["saved_version"]))
+
+
+def test_a_newcomer_settles_its_rows_before_the_loop_has_to_wait_for_it(data, tmp_path):
+    with Fleet(tmp_path, 4, members=1, threads=1, **SETTINGS) as fleet:
+        (workflow := tmp_path / "workflow.yaml").write_text(text(iterations=1_000_000))
+        run = fleet.command("submit", workflow, "--data", data, "--workers", 3).stdout.strip()
+        status = fleet.wait_for_status(run, "the second plan", lambda status: status["epoch"] > 1)
+        status = fleet.wait_for_version(run, status["saved_version"] + 30)
+        before = rows_in_passes(fleet, run)
+        leaver = fleet.worker(next(name for name in status["workers"] if name != status["coordinator"]))
+        leaver.stop()
+        status = fleet.wait_for_status(run, "its successor", lambda status: leaver.name not in status["workers"])
+        fleet.wait_for_version(run, status["saved_version"] + 30)
+        fleet.command("cancel", run)
+        # The leaver's figures have gone with it, and a standby has none.
+        assert len(status["workers"]) == 3 and before >= ROWS
+        assert rows_in_passes(fleet, run) < before * 2 / 3 + ROWS / 6
+        check(fleet, run, data, text(iterations=fleet.status(run)["saved_version"]))

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 use baton_protocol::Rank;
@@ -40,10 +40,18 @@ impl Slack {
     }
 }
 
+/// The ranks of the workers on these machines: first one of each machine, then another. The workers of a machine share its link,
+/// so work that only a few workers get must not all go to the first few by name.
+pub(crate) fn across_machines<'a>(machines: impl Iterator<Item = &'a str>) -> Vec<Rank> {
+    let mut seen = BTreeMap::<&str, usize>::new();
+    let turn = |(rank, machine)| (*seen.entry(machine).and_modify(|turn| *turn += 1).or_default(), rank);
+    BTreeSet::from_iter(machines.enumerate().map(turn)).into_iter().map(|(_, rank)| rank).collect()
+}
+
 /// The worker for each job, so that their shares are about in proportion to their `capacities`. A job stays with a
 /// holder as long as the `slack` allows. Everyone waits for whoever has the most to read, so the others are spread over
-/// all workers with room, and not only over those that have the least.
-pub(crate) fn balance(jobs: &[Job], capacities: &[u64], slack: Slack) -> Vec<Rank> {
+/// all workers with room, and not only over those that have the least. Equal workers take turns in this `order`.
+pub(crate) fn balance(jobs: &[Job], (capacities, order): (&[u64], &[Rank]), slack: Slack) -> Vec<Rank> {
     let burden = |job: usize, capacity: u64| burden(jobs[job].weight, capacity);
     let all_capacity = capacities.iter().sum();
     let most = slack.added_to((0..jobs.len()).map(|job| burden(job, all_capacity)).sum());
@@ -63,10 +71,11 @@ pub(crate) fn balance(jobs: &[Job], capacities: &[u64], slack: Slack) -> Vec<Ran
     heaviest_first.sort_by_key(|&job| Reverse(jobs[job].weight));
     // A worker that has once lacked room comes after all others, and then by its load alone.
     const FULL: u128 = u128::MAX;
-    let mut idlest: BinaryHeap<_> = loads.iter().zip(0..).map(|(&load, rank)| Reverse((0, load, rank))).collect();
+    let mut idlest: BinaryHeap<_> =
+        order.iter().enumerate().map(|(place, &rank)| Reverse((0, loads[rank], place, rank))).collect();
     for job in heaviest_first {
         while chosen[job].is_none() {
-            let Reverse((turn, load, worker)) = &mut *idlest.peek_mut().expect("an epoch has workers");
+            let Reverse((turn, load, _, worker)) = &mut *idlest.peek_mut().expect("an epoch has workers");
             let burden = burden(job, capacities[*worker]);
             if *turn != FULL && *load + burden > most {
                 *turn = FULL;
@@ -80,8 +89,8 @@ pub(crate) fn balance(jobs: &[Job], capacities: &[u64], slack: Slack) -> Vec<Ran
 }
 
 /// The same where no one waits: shares become even, and as little changes hands as that allows. Each job has a weight, and
-/// an owner unless that is leaving.
-pub(crate) fn even_out(jobs: &[(u64, Option<Rank>)], capacities: &[u64]) -> Vec<Rank> {
+/// an owner unless that is leaving. If giving is dear, the others give nothing away just because some leave.
+pub(crate) fn even_out(jobs: &[(u64, Option<Rank>)], capacities: &[u64], is_giving_dear: bool) -> Vec<Rank> {
     let all_capacity = capacities.iter().sum();
     let fair: u128 = jobs.iter().map(|&(weight, _)| burden(weight, all_capacity)).sum();
     let (mut loads, mut own) = (vec![0; capacities.len()], vec![Vec::new(); capacities.len()]);
@@ -94,11 +103,14 @@ pub(crate) fn even_out(jobs: &[(u64, Option<Rank>)], capacities: &[u64]) -> Vec<
     let mut by_load = BTreeSet::from_iter(loads.into_iter().zip(0..));
     let mut orphans = Vec::from_iter((0..jobs.len()).filter(|&job| jobs[job].1.is_none()));
     orphans.sort_by_key(|&job| Reverse(jobs[job].0));
-    for job in orphans {
+    for &job in &orphans {
         let (load, to): (u128, Rank) = by_load.pop_first().expect("an epoch has workers");
         by_load.insert((load + burden(jobs[job].0, capacities[to]), to));
         chosen[job] = to;
         own[to].push(job);
+    }
+    if is_giving_dear && !orphans.is_empty() {
+        return chosen;
     }
     while let Some((most, from)) = by_load.pop_last().filter(|(most, _)| *most > fair + fair / EVEN_DIVISOR) {
         let (Some(&(least, to)), Some(job)) = (by_load.first(), own[from].pop()) else { continue };
@@ -120,6 +132,17 @@ fn burden(weight: u64, capacity: u64) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn balance(jobs: &[Job], capacities: &[u64], slack: Slack) -> Vec<Rank> {
+        super::balance(jobs, (capacities, &Vec::from_iter(0..capacities.len())), slack)
+    }
+
+    #[test]
+    fn a_few_jobs_go_to_as_many_machines() {
+        let (jobs, order) =
+            (vec![Job { weight: 1, holders: Vec::new() }; 4], across_machines("a a a b b c".split(' ')));
+        assert_eq!(super::balance(&jobs, (&[1; 6], &order), Slack::LARGE), [0, 3, 5, 1]);
+    }
 
     fn shares(chosen: &[Rank], workers: usize) -> Vec<usize> {
         (0..workers).map(|worker| chosen.iter().filter(|&&rank| rank == worker).count()).collect()
@@ -162,14 +185,19 @@ mod tests {
     #[test]
     fn a_leavers_jobs_go_to_a_newcomer_and_no_others_move() {
         let jobs = Vec::from_iter((0..64).map(|job| (5, Some(job % 4).filter(|&rank| rank < 3))));
-        assert_eq!(even_out(&jobs, &[1; 4]), Vec::from_iter((0..64).map(|job| job % 4)));
+        assert_eq!(even_out(&jobs, &[1; 4], false), Vec::from_iter((0..64).map(|job| job % 4)));
     }
 
     #[test]
     fn shares_are_evened_out_by_capacity() {
         let jobs = Vec::from_iter((0..60).map(|job| (5, Some(job % 2))));
-        assert_eq!(shares(&even_out(&jobs, &[2, 1, 2]), 3), [24, 12, 24]);
-        assert_eq!(even_out(&[(5, Some(1))], &[1; 3]), [1]);
+        assert_eq!(shares(&even_out(&jobs, &[2, 1, 2], true), 3), [24, 12, 24]);
+        assert_eq!(even_out(&[(5, Some(1))], &[1; 3], false), [1]);
+        let with_leaver = [&jobs[..], &[(5, None); 3]].concat();
+        assert_eq!(
+            [false, true].map(|is_dear| shares(&even_out(&with_leaver, &[1; 3], is_dear), 3)),
+            [[21; 3], [30, 30, 3]]
+        );
     }
 
     #[test]

@@ -3,7 +3,12 @@
 //! This is all the control that an iteration needs. It waits for the catalog only briefly, to record a stream's batch,
 //! and for saving only at the ledger's bound on unsaved versions.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_connectors::File;
 use baton_host::Shared;
@@ -42,12 +47,17 @@ use crate::{
 };
 
 const SAVED_POLL: Duration = Duration::from_millis(4);
+/// So many states are kept for a rehearsal, if each takes no more than this.
+const REHEARSED_STATES: usize = 8;
+const REHEARSED_BYTES: usize = 1 << 20;
 
 pub(crate) struct LoopEnd {
     pub ledger: Shared<LoopLedger>,
     pub split_pool: SplitPool,
     /// The workers that stop or drain, and since when that is known.
     pub leavers: Shared<BTreeMap<Rank, Instant>>,
+    /// Those of the versions that were opened last, if a standby could rehearse them.
+    pub newest_states: Mutex<VecDeque<(Version, Vec<Bytes>)>>,
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
@@ -92,6 +102,7 @@ impl LoopEnd {
             ledger: Shared::new(Ledger::new(workers, 1, 0, 0)),
             split_pool,
             leavers: Shared::default(),
+            newest_states: Mutex::default(),
             outgrown_at: Mutex::default(),
             tracks_errors,
             batches: Batches::default(),
@@ -376,6 +387,15 @@ impl LoopEnd {
             ledger.count_state(version, state.iter().map(Bytes::len).sum());
             saving
         });
+        if executor.rehearsed_stages().next().is_some()
+            && state.iter().map(Bytes::len).sum::<usize>() <= REHEARSED_BYTES
+        {
+            let mut newest = self.newest_states.lock();
+            newest.push_back((version, state.to_vec()));
+            if newest.len() > REHEARSED_STATES {
+                newest.pop_front();
+            }
+        }
         let open = Open { version, last, saving, state: state.to_vec(), work: Work::default() };
         let sole_reader =
             old_batches::are_read_alone(lease, &executor.start.worker_group).then_some(executor.start.coordinator);

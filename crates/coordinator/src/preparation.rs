@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use baton_cluster::Fleet;
 use baton_plan::{Edge, Placement, Plan, Route, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{Rank, checkpoint::Head};
 use baton_runtime::{Executor, Holding, Holdings, Piece, Start, Supply, Work, is_split_wise};
@@ -17,8 +16,7 @@ use crate::{
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
 /// The splits that are held back go into `split_pool`.
-pub(crate) async fn share_out(
-    fleet: &Fleet,
+pub(crate) fn share_out(
     executor: &Executor,
     submission: &Submission,
     mut holdings: Vec<Holdings>,
@@ -26,25 +24,7 @@ pub(crate) async fn share_out(
     recovery: Option<Recovery<'_>>,
     split_pool: &SplitPool,
 ) -> (Work, Vec<Work>) {
-    let mut copies = replicas::promise(&executor.plan, &mut holdings);
-    loop {
-        let work = decide(executor, submission, &holdings, head, recovery, split_pool);
-        let needed =
-            Vec::from_iter(copies.extract_if(.., |copy| work.0.tables.get(&copy.table) == Some(&Supply::Held)));
-        if replicas::copy(fleet, executor, needed, &mut holdings).await {
-            return work;
-        }
-    }
-}
-
-fn decide(
-    executor: &Executor,
-    submission: &Submission,
-    holdings: &[Holdings],
-    head: &Head,
-    recovery: Option<Recovery<'_>>,
-    split_pool: &SplitPool,
-) -> (Work, Vec<Work>) {
+    let (replicas, holdings) = (replicas::promise(executor, &mut holdings), &holdings);
     let (plan, start) = (&*executor.plan, &executor.start);
     let own = vec![Work::default(); holdings.len()];
     let common = Work { plan: Some(executor.plan_digest()), ..Work::default() };
@@ -59,7 +39,11 @@ fn decide(
     for id in (0..plan.stages.len()).rev().filter(|&id| plan.stages[id].scope == Scope::Once) {
         preparation.run_if_wanted(id, head, &all_shards);
     }
-    (preparation.common, preparation.own)
+    let Preparation { common, mut own, .. } = preparation;
+    for replica in replicas.iter().filter(|it| common.tables.get(&it.table) == Some(&Supply::Held)) {
+        own[replica.to].replicas.insert(replica.table, replica.from);
+    }
+    (common, own)
 }
 
 struct Preparation<'a> {

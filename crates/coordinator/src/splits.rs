@@ -17,7 +17,7 @@ use baton_runtime::{Executor, Holding, Holdings, Key, SplitKey, Start, Waves, is
 use baton_submission::Submission;
 
 use crate::{
-    balance::{Job, Slack, balance},
+    balance::{Job, Slack, across_machines, balance},
     keepers::Keepers,
 };
 
@@ -252,7 +252,8 @@ impl Scan<'_> {
             Some(Recovery { evens_out: false, .. }) => Slack::fitting(self.shares_that_fit(splits)),
             _ => Slack::SMALL,
         };
-        let chosen = balance(&jobs, capacities, slack);
+        let order = across_machines(self.start.worker_group.iter().map(|member| &*member.machine));
+        let chosen = balance(&jobs, (capacities, &order), slack);
         for ((split, worth), rank) in splits.iter_mut().zip(worths).zip(chosen) {
             split.rank = rank;
             let is_kept = |key: &(TableId, SplitKey)| {

@@ -374,6 +374,7 @@ pub(crate) fn share_out_batches(
     let threads: usize = worker_group.iter().map(|member| member.threads).sum();
     let mut capacities = executor.start.capacities.clone();
     capacities.rotate_left(version as usize % worker_group.len());
+    let ranks = Vec::from_iter(0..worker_group.len());
     let mut work = vec![Work::default(); worker_group.len()];
     let least_bytes = batches.iter().flatten().map(|file| file.bytes).fold(0, u64::saturating_add) / MOST_SPLITS;
     for (id, stage) in executor.plan.stages.iter().enumerate().filter(|(_, stage)| stage.scope == Scope::EachVersion) {
@@ -388,7 +389,7 @@ pub(crate) fn share_out_batches(
         };
         let splits: Vec<_> = inputs.iter().flat_map(splits_of).collect();
         let jobs: Vec<_> = splits.iter().map(|(_, split)| Job { weight: split.bytes(), holders: Vec::new() }).collect();
-        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, &capacities, Slack::SMALL)) {
+        for ((input, split), rank) in splits.into_iter().zip(balance(&jobs, (&capacities, &ranks), Slack::SMALL)) {
             // The largest split goes to another worker in each version, so versions that overlap even each other out.
             let rank = sole_reader.unwrap_or((rank + version as usize) % worker_group.len());
             work[rank].stages.entry(id).or_default().push(Piece::Split(input, split));

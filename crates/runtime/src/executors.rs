@@ -219,11 +219,17 @@ impl Executors {
             Request::Adopt { fence, part, donor } => {
                 let executor = self.get(fence)?;
                 let adopting = executor.account.payer().charge_future(executor.clone().adopt(part, *donor));
-                attribute_future(executor.start.crash_scope.tag, adopting).await?;
+                attribute_future(executor.start.crash_scope.tag, adopting).await.ok()?;
                 Reply::Yes
             }
             Request::Rows { fence, part, from_batch, haste } => {
                 Reply::Rows(self.get(fence)?.rows_of(part, from_batch, haste).await?)
+            }
+            Request::Rehearse { fence, states } => {
+                let executor = self.get(fence)?;
+                let rehearsing = executor.account.payer().charge_future(executor.rehearse(states));
+                attribute_future(executor.start.crash_scope.tag, rehearsing).await?;
+                Reply::Yes
             }
             Request::Prepared { fence } => self.get(fence)?.until_row_is_prepared().await.map(|()| Reply::Yes)?,
             Request::File { fence, name: file } => {

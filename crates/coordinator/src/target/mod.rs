@@ -63,6 +63,7 @@ struct Known {
     /// The longest that the work before the loop has taken. A later epoch may have found all its tables made.
     preparation: Duration,
     has_lacked_room: bool,
+    has_had_leavers: bool,
     /// How long after its notice a leaver was last lost.
     short_notice: Option<Duration>,
 }
@@ -105,6 +106,7 @@ impl Course {
             RetryableFailure::Lost { worker, .. } => leavers.peek(|it| it.get(worker).map(Instant::elapsed)),
             _ => None,
         };
+        known.has_had_leavers |= leavers.peek(|leavers| !leavers.is_empty());
         known.short_notice = notice.or(known.short_notice);
         if let Some((target, keepers)) = known.half_prepared.take().filter(|_| notice.is_some()) {
             (known.target, known.keepers) = (Some(target), Arc::new(keepers));
@@ -145,6 +147,7 @@ impl Steering<'_> {
         let (mut prepared_at, mut asked_at, mut uneven_since, mut leavers_seen) = (None, began, None, 0);
         let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
         let short_notice = self.course.0.lock().short_notice.filter(|_| lease.record().fruitless_epochs() > 1);
+        let (has_had_leavers, mut offered_since) = (self.course.0.lock().has_had_leavers, None);
         self.assume_speeds();
         loop {
             let is_news = async {
@@ -187,6 +190,7 @@ impl Steering<'_> {
                 }
                 (asked_at, leavers_seen) = (Instant::now(), if must_ask { leavers.len() } else { leavers_seen });
                 available = now.ok().map(|now| now.worker_group).filter(|now| must_ask || now.len() > workers);
+                offered_since = offered_since.or(Some(asked_at)).filter(|_| available.is_some());
             }
             let available = available.or_else(|| has_measured.then(|| start.worker_group.clone()));
             // An epoch that computes saved versions again is not interrupted.
@@ -218,6 +222,7 @@ impl Steering<'_> {
                 notice: leavers.values().min().map(Instant::elapsed),
                 coordinator_leaves: !fleet.takes_work(),
                 short_notice,
+                offered_for: has_had_leavers.then(|| offered_since.map(|since| since.elapsed()).unwrap_or_default()),
                 prospect: candidate.as_ref().map(|it| Prospect { lasted, ..it.prospect }),
                 failed_standbys: setbacks.count,
             };
@@ -298,7 +303,7 @@ impl Steering<'_> {
         let may_read = setbacks.count == 0;
         let outcome = tokio::select! {
             biased;
-            outcome = Box::pin(standby::prepare(self.setting, self.executor, start.clone(), (rows, deal), may_read)) => Some(outcome),
+            outcome = Box::pin(standby::prepare(self.setting, (self.executor, self.loop_end), start.clone(), (rows, deal), may_read)) => Some(outcome),
             () = is_outdated => None,
         };
         self.course.0.lock().half_prepared = None;

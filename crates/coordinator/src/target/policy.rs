@@ -11,7 +11,7 @@ const MARGIN: f64 = 2.0;
 pub(super) const LEAST_RELIEF: f64 = 0.1;
 /// And they must gain so many seconds beyond their cost, or a small run would follow every hiccup.
 const LEAST_GAIN_SECONDS: f64 = 1.0;
-/// Slowness is expected to last so many times as long as it has.
+/// Slowness, or a lull in a rolling restart, is expected to last so many times as long as it has.
 const PERSISTENCE: f64 = 4.0;
 /// A run that ends within this time is left to end.
 const SOON: Duration = Duration::from_secs(1);
@@ -36,6 +36,9 @@ pub(super) struct Situation {
     pub coordinator_leaves: bool,
     /// If the last epoch has saved nothing, and a leaver was killed before it was relieved: how long after its notice.
     pub short_notice: Option<Duration>,
+    /// If the run has had leavers: for how long more workers have been on offer. In a rolling restart those are better kept to
+    /// take the next leaver's place, which costs one switch and not two.
+    pub offered_for: Option<Duration>,
     /// Without it the run has nowhere to go.
     pub prospect: Option<Prospect>,
     pub failed_standbys: u32,
@@ -86,7 +89,7 @@ pub(super) fn decide(now: &Situation) -> Step {
             if is_in_time { Step::StandBy } else { Step::Switch }
         }
         (Some(notice), _) if notice >= PATIENCE => Step::Switch,
-        (None, Some(it)) if repays(now.workers, &it, left) => {
+        (None, Some(it)) if repays(now, &it, left) => {
             if it.may_stand_by {
                 Step::StandBy
             } else {
@@ -97,8 +100,9 @@ pub(super) fn decide(now: &Situation) -> Step {
     }
 }
 
-fn repays(workers: usize, prospect: &Prospect, seconds_left: f64) -> bool {
-    let by_workers = (1.0 - workers as f64 / prospect.workers as f64) * seconds_left;
+fn repays(now: &Situation, prospect: &Prospect, seconds_left: f64) -> bool {
+    let until_next_leaver = now.offered_for.map_or(f64::MAX, |it| PERSISTENCE * it.as_secs_f64());
+    let by_workers = (1.0 - now.workers as f64 / prospect.workers as f64) * seconds_left.min(until_next_leaver);
     let relief = if prospect.relief >= LEAST_RELIEF { prospect.relief } else { 0.0 };
     let by_shares = relief * seconds_left.min(PERSISTENCE * prospect.lasted.as_secs_f64()) - LEAST_GAIN_SECONDS;
     let margin = MARGIN * f64::from(prospect.failures.max(1) - 1).exp2();
@@ -119,6 +123,7 @@ mod tests {
         notice: None,
         coordinator_leaves: false,
         short_notice: None,
+        offered_for: None,
         prospect: Some(SAME),
         failed_standbys: 0,
     };
@@ -172,6 +177,13 @@ mod tests {
             [with(Prospect { may_stand_by: false, ..sound }, 5), with(Prospect { workers: 7, ..SAME }, 999)],
             [Switch, Stay]
         );
+    }
+
+    #[test]
+    fn in_a_rolling_restart_a_machine_that_returns_waits_for_the_next_leaver() {
+        let returned = Situation { workers: 7, ..CALM };
+        let after = |seconds| decide(&Situation { offered_for: Some(SECOND * seconds), ..returned });
+        assert_eq!([decide(&returned), after(1), after(5)], [StandBy, Stay, StandBy]);
     }
 
     #[test]

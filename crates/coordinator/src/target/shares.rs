@@ -52,7 +52,9 @@ impl<'a> Rows<'a> {
     pub fn deal(&self, worker_group: &[Member], capacities: &[u64]) -> Deal {
         let ranks = self.ranks_in(worker_group);
         let jobs = |splits: &Vec<Owned>| Vec::from_iter(splits.iter().map(|&(owner, _, bytes)| (bytes, ranks[owner])));
-        Deal(self.splits.iter().map(|splits| even_out(&jobs(splits), capacities)).collect())
+        // A worker that gives one split away must settle the rows of all its others again.
+        let is_giving_dear = self.executor.plan.stages.iter().any(|stage| stage.skips_settled_rows);
+        Deal(self.splits.iter().map(|splits| even_out(&jobs(splits), capacities, is_giving_dear)).collect())
     }
 
     /// For each worker of the epoch, its rank in another group.

@@ -14,13 +14,18 @@ use std::sync::{
 
 use baton_host::Shared;
 use baton_plan::{Stage, StageId};
-use baton_protocol::{BEFORE_LOOP, Digest, Fence, Rank, Version, ledger::Ledger, reasons::Reason, saving::Saving};
+use baton_protocol::{
+    BEFORE_LOOP, Digest, Fence, Rank, Version, copies::Member, ledger::Ledger, reasons::Reason, saving::Saving,
+};
 use baton_runtime::{
-    Executor, Fault, Feedback, Haste, Hindrance, Holdings, LoopLedger, Open, Piece, RetryableFailure, Start, Supply,
-    Work, fan_out,
+    Executor, Fault, Feedback, Haste, Hindrance, Holdings, LoopLedger, Open, Piece, Request, RetryableFailure, Start,
+    Supply, Work, fan_out,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::pending};
+use futures::{
+    FutureExt,
+    future::{join_all, pending},
+};
 use tokio::time::Instant;
 
 use super::shares::{Deal, Rows};
@@ -28,6 +33,7 @@ use crate::{
     CoordinatorService,
     handover::{self, Transfer},
     keepers::Keepers,
+    loop_end::LoopEnd,
     preparation,
     splits::Recovery,
     start::{self, Setting},
@@ -53,7 +59,7 @@ struct Desk {
 /// Returns when every worker has its rows, and gives who has which split. Unless it `may_read`, it only copies.
 pub(super) async fn prepare<'a>(
     setting: Setting<'a>,
-    present: &Executor,
+    (present, loop_end): (&Executor, &LoopEnd),
     epoch: Start,
     (rows, deal): (&Rows<'_>, &Deal),
     may_read: bool,
@@ -80,7 +86,7 @@ pub(super) async fn prepare<'a>(
             let reading = async {
                 let fetched = present.plan.stages.iter().flat_map(Stage::fetches).map(|(_, table)| table);
                 moving.copy(rows.moved_shards(&start, fetched), false).await;
-                let work = moving.share_out(&splits).await;
+                let work = moving.share_out(&splits);
                 // Or all would scan again for the sake of tables that a copy does without.
                 if builds_whole_tables(&work.0) { Ok(false) } else { moving.run(work).await.map(|()| true) }
             };
@@ -92,10 +98,12 @@ pub(super) async fn prepare<'a>(
         }
         if !has_read {
             moving.copy(splits, true).await;
-            moving.run(moving.share_out(&[]).await).await?;
+            moving.run(moving.share_out(&[])).await?;
         }
+        let moving_time = began.elapsed();
+        moving.rehearse(loop_end).await;
         let (run, copied, after) = (&start.run.id, moving.copied, began.elapsed());
-        tracing::info!(run, copied, has_read, ?after, "the standby is ready");
+        tracing::info!(run, copied, has_read, ?moving_time, ?after, "the standby is ready");
         Ok(Keepers::in_epoch(&executor, &desk.split_pool))
     };
     let heartbeats = start::heartbeats(setting.lease, (&start.worker_group, fence), || has_joined.load(Relaxed));
@@ -143,15 +151,15 @@ impl Moving<'_> {
     }
 
     /// The work before the loop, in which the takers of these `awaited` splits read them.
-    async fn share_out(&self, awaited: &[Transfer]) -> (Work, Vec<Work>) {
+    fn share_out(&self, awaited: &[Transfer]) -> (Work, Vec<Work>) {
         let (Self { executor, keepers, split_pool, .. }, mut holdings) = (self, self.holdings.clone());
         awaited.iter().for_each(|it| handover::note_arrival(&executor.plan, &mut holdings[it.to], it.part));
         let awaited = &awaited.iter().map(|it| (it.part, it.to)).collect();
         let evens_out = self.has_gaps || executor.start.sizing != self.present.start.sizing;
         let recovery = Some(Recovery { keepers, evens_out, is_hurried: false, awaited });
-        let Setting { lease, submission, head, .. } = self.setting;
+        let Setting { submission, head, .. } = self.setting;
         split_pool.clear();
-        preparation::share_out(&lease.service.fleet, executor, submission, holdings, head, recovery, split_pool).await
+        preparation::share_out(executor, submission, holdings, head, recovery, split_pool)
     }
 
     async fn run(&self, (work, own): (Work, Vec<Work>)) -> Result<(), Failure> {
@@ -160,6 +168,20 @@ impl Moving<'_> {
         self.executor.open_everywhere(&open, own);
         let is_prepared = fan_out::until_prepared(fleet, start, start::asked(start)).await;
         is_prepared.then_some(()).ok_or((start.coordinator, RetryableFailure::Regroup))
+    }
+
+    /// Newcomers settle their rows. The state moves on meanwhile, and a second time mends the narrow boxes that it has left.
+    async fn rehearse(&self, loop_end: &LoopEnd) {
+        let (fleet, start) = (&self.setting.lease.service.fleet, &self.executor.start);
+        let is_new = |member: &&Member| self.present.start.worker_group.iter().all(|it| it.name != member.name);
+        let (newcomers, mut shown) = (Vec::from_iter(start.worker_group.iter().filter(is_new)), BEFORE_LOOP);
+        for _ in 0..2 {
+            let states = Vec::from_iter(loop_end.newest_states.lock().iter().filter(|it| it.0 > shown).cloned());
+            let Some(&(newest, _)) = states.last() else { return };
+            let request = Request::Rehearse { fence: start.fence, states };
+            join_all(Vec::from_iter(newcomers.iter().map(|member| fleet.call(member, &request)))).await;
+            shown = newest;
+        }
     }
 }
 

@@ -142,6 +142,15 @@ impl Skipper {
         self.decide(iteration, lookups)
     }
 
+    /// Only notes how the state has moved, in a version that is not to be run.
+    pub fn watch(&mut self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) {
+        let point = self.tracker.read(iteration, lookups);
+        if point.version > self.newest && !Supervisor::is_cancelled() {
+            self.newest = point.version;
+            self.tracker.note(point);
+        }
+    }
+
     /// Takes the lanes of the pass that it last asked for, once none has work left; or none, if one has failed.
     pub fn finish(&mut self, pass: &Pass, lanes: Option<Vec<PassLane>>) -> Decision {
         let (depth, Premises { state, iteration, lookups, .. }) = (self.levels.len(), &pass.premises);

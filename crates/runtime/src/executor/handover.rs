@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use baton_columns::Batch;
 use baton_plan::TableId;
-use baton_protocol::BEFORE_LOOP;
+use baton_protocol::{BEFORE_LOOP, Rank};
 use bytes::Bytes;
 
 use super::{Executor, effort::Purpose};
 use crate::{
     memory::{Extent, Key, SplitKey, Stored},
-    message::{Donor, Fault, Haste, Reply, Request},
+    message::{Donor, Fault, Haste, Reply, Request, RetryableFailure},
 };
 
 /// About this part of a worker's memory is given at a time, within these bounds. Each chunk waits for a thread on two
@@ -22,9 +22,9 @@ const MOST_CHUNK_BYTES: u64 = 16 << 20;
 
 impl Executor {
     /// Fetches the rows, and holds them as if it had had them when it joined. Later epochs find them in the cache.
-    pub(crate) async fn adopt(self: Arc<Self>, part: Key, donor: Donor) -> Option<()> {
+    pub(crate) async fn adopt(self: Arc<Self>, part: Key, donor: Donor) -> Result<(), Fault> {
         // Plans have not been compared yet, so only its contents can name the table.
-        let table = part.tables_in(&self.plan).next().filter(|_| self.may_use_cache)?;
+        let table = part.tables_in(&self.plan).next().filter(|_| self.may_use_cache).ok_or_else(not_given)?;
         let cache = &self.memory.cache;
         let parts = match cache.get(part) {
             Some(parts) => parts,
@@ -38,23 +38,39 @@ impl Executor {
             }
         };
         self.pinned.lock().parts.insert(part, parts);
-        Some(())
+        Ok(())
     }
 
-    async fn copy_rows(&self, donor: &Donor, table: TableId, part: Key) -> Option<Arc<Stored>> {
+    /// Copies a replicated table from this worker of the epoch.
+    pub(super) async fn replicate(self: Arc<Self>, table: TableId, from: Rank) -> Result<(), Fault> {
+        let member = self.start.worker_group.get(from).ok_or_else(not_given)?.clone();
+        let (part, fence) = (Key::whole(&self.plan, table, &[]), self.start.fence);
+        self.adopt(part, Donor { member, fence, haste: Haste::Urgent }).await
+    }
+
+    async fn copy_rows(&self, donor: &Donor, table: TableId, part: Key) -> Result<Arc<Stored>, Fault> {
         self.fleet.learn(std::slice::from_ref(&donor.member));
         let mut spill_buffers = Vec::new();
         loop {
             let request =
                 Request::Rows { fence: donor.fence, part, from_batch: spill_buffers.len(), haste: donor.haste };
-            let Reply::Rows(batches) = self.fleet.call(&donor.member, &request).await.ok()? else { return None };
+            let batches = match self.fleet.call(&donor.member, &request).await {
+                Ok(Reply::Rows(batches)) => batches,
+                Err(error)
+                    if let Some(rank) = self.start.worker_group.iter().position(|it| it.name == donor.member.name) =>
+                {
+                    return Err(Fault::RetryableFailure(RetryableFailure::lost(rank, &error)));
+                }
+                // The next epoch finds out anew who has what.
+                _ => return Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
+            };
             if batches.is_empty() {
-                return Some(Stored::new(self.plan.tables[table].schema.clone(), spill_buffers));
+                return Ok(Stored::new(self.plan.tables[table].schema.clone(), spill_buffers));
             }
             let (memory, keeping) = (self.memory.clone(), self.tables.keeping(table));
-            let spill_buffer = move |bytes| Some(memory.buffer(Batch::decode(bytes).ok()?, keeping));
-            let buffer_all = || Ok::<_, Fault>(batches.into_iter().map(spill_buffer).collect::<Option<Vec<_>>>());
-            spill_buffers.extend(self.compute(BEFORE_LOOP, None, buffer_all).await.ok()??);
+            let spill_buffer = move |bytes| Ok(memory.buffer(Batch::decode(bytes).map_err(Fault::garbled)?, keeping));
+            let buffer_all = || batches.into_iter().map(spill_buffer).collect::<Result<Vec<_>, Fault>>();
+            spill_buffers.extend(self.compute(BEFORE_LOOP, None, buffer_all).await?);
         }
     }
 
@@ -97,16 +113,20 @@ impl Executor {
     }
 
     /// The cache's entry may be replaced between two calls, by another run's with the same rows in other batches. So the
-    /// epoch holds on to what it has begun to give.
+    /// epoch gives the rows that it has first found, or none.
     async fn lent(&self, key: Key) -> Option<Arc<Stored>> {
-        if key.extent == Extent::Whole {
-            return self.pinned.lock().parts.get(&key)?.first().cloned();
+        if key.extent != Extent::Whole {
+            self.until_prepared().await?;
         }
-        self.until_prepared().await?;
-        if let Some(part) = self.movable.lock().get(&key) {
+        if let Some(part) = self.movable.lock().get(&key).filter(|_| key.extent != Extent::Whole) {
             return Some(part.clone());
         }
-        let cached = self.memory.cache.get(key).filter(|_| self.may_use_cache)?;
-        self.pinned.lock().parts.entry(key).or_insert(cached).first().cloned()
+        let pinned = self.pinned.lock().parts.get(&key).cloned();
+        let found = pinned.or_else(|| self.memory.cache.get(key).filter(|_| self.may_use_cache))?;
+        self.lent.lock().entry(key).or_insert(Arc::downgrade(found.first()?)).upgrade()
     }
+}
+
+fn not_given() -> Fault {
+    Fault::RetryableFailure(RetryableFailure::Local("it cannot take a table from another worker".into()))
 }

@@ -19,7 +19,7 @@
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
-//!   `departure` says when a worker that stops or drains may leave, and `unspill` brings rows back from disk.
+//!   `departure` says when a worker that stops or drains may leave, and `unspill` brings rows back from disk. In a `rehearsal`, a standby settles rows.
 
 mod ahead;
 mod allowance;
@@ -47,6 +47,7 @@ mod outbox;
 mod outlet;
 mod outline;
 mod piecemeal;
+mod rehearsal;
 mod relay;
 mod restore;
 mod scan;
@@ -154,6 +155,8 @@ pub struct Executor {
     pinned: Mutex<Pinned>,
     /// The shards and splits of the prepared tables that the loop reads, for a worker that takes one over.
     movable: Mutex<BTreeMap<Key, Arc<Stored>>>,
+    /// The other parts that it has begun to give.
+    lent: Mutex<BTreeMap<Key, std::sync::Weak<Stored>>>,
     /// What a worker has kept from a data root must not outlive its permission to read that.
     may_use_cache: bool,
     /// By rank. A link is dialled when it is first used. It outlives its sockets, and is never replaced once it has
@@ -245,6 +248,7 @@ impl Executor {
             is_prepared: Shared::default(),
             pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),
             movable: Mutex::default(),
+            lent: Mutex::default(),
             may_use_cache,
             links: start.worker_group.iter().map(|_| OnceLock::new()).collect(),
             needs_relay: AtomicBool::new(false),

@@ -1,9 +1,10 @@
-//! Reads prepared tables back from the worker's disk, where the coordinator counts on parts that are not in memory.
+//! Reads prepared tables back from the worker's disk, where the coordinator counts on parts that are not in memory;
+//! and copies the replicated tables that it lacks.
 
 use baton_columns::Batch;
 use baton_plan::{TableId, Target};
 use baton_protocol::BEFORE_LOOP;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use super::{Executor, version::Opened};
 use crate::{
@@ -18,6 +19,8 @@ impl Opened {
             let Executor { memory, plan, start, pinned, .. } = &*self.executor;
             memory.cache.pin_work(plan, start, &self.work, &mut pinned.lock());
         }
+        let replicate = |(&table, &from)| self.executor.clone().replicate(table, from);
+        try_join_all(Vec::from_iter(self.work.replicas.iter().map(replicate))).await?;
         let tables = self.work.tables.keys().copied();
         let tables = tables.filter(|&table| self.executor.topology.hosts(self.executor.plan.tables[table].placement));
         let mut wanted =
@@ -60,7 +63,7 @@ impl Opened {
             let batches = batches.ok_or(Fault::RetryableFailure(RetryableFailure::DamagedCache))?;
             let spill_buffers = batches.iter().map(Batch::compact).map(|batch| memory.buffer(batch, keeping)).collect();
             let parts = vec![Stored::new(executor.plan.tables[table].schema.clone(), spill_buffers)];
-            memory.cache.keep_table(key, &executor.start.run, 0, parts.clone());
+            memory.cache.keep_table(key, &executor.start.run, executor.start.fence, parts.clone());
             executor.pinned.lock().parts.insert(key, parts);
             Ok(())
         };

@@ -58,6 +58,18 @@ fn give_up_on_shortage(executor: &Arc<Executor>) {
 
 /// For each part of a sharded stage, or else once: what to run in place of the source, if anything.
 pub(super) async fn remainders(slot: &Slot) -> Vec<Option<Arc<Remainder>>> {
+    show(slot, true).await
+}
+
+/// Shows a version that is not run. After the newest, the skippers go to the cache.
+pub(super) async fn rehearse(slot: &Slot, is_newest: bool) {
+    show(slot, is_newest).await;
+    if is_newest {
+        *slot.opened.executor.skippers.by_stage[slot.stage].lock().await = None;
+    }
+}
+
+async fn show(slot: &Slot, may_settle: bool) -> Vec<Option<Arc<Remainder>>> {
     let (executor, version) = (&slot.opened.executor, slot.opened.version);
     let stage = &executor.plan.stages[slot.stage];
     let (true, Source::Table(table)) = (stage.skips_settled_rows, &stage.source) else { return Vec::new() };
@@ -83,7 +95,7 @@ pub(super) async fn remainders(slot: &Slot) -> Vec<Option<Arc<Remainder>>> {
         };
         sources.enumerate().map(borrow).collect()
     });
-    join_all(skippers.iter_mut().enumerate().map(|(part, skipper)| remainder(slot, part, skipper))).await
+    join_all(skippers.iter_mut().enumerate().map(|(part, skipper)| remainder(slot, part, skipper, may_settle))).await
 }
 
 fn most_bytes(executor: &Executor) -> usize {
@@ -92,7 +104,12 @@ fn most_bytes(executor: &Executor) -> usize {
 }
 
 /// If anything goes wrong the skipper is dropped, and the lanes find out whether it concerns the run.
-async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<SkipperLoan>>) -> Option<Arc<Remainder>> {
+async fn remainder(
+    slot: &Slot,
+    part: usize,
+    place: &mut Option<Box<SkipperLoan>>,
+    may_settle: bool,
+) -> Option<Arc<Remainder>> {
     let lookups = slot.lookups.iter().map(|parts| parts[part % parts.len()].load());
     let lookups: Vec<Arc<Part>> = lookups.collect::<Result<_, _>>().ok()?;
     place.as_mut()?.count_retired();
@@ -101,7 +118,13 @@ async fn remainder(slot: &Slot, part: usize, place: &mut Option<Box<SkipperLoan>
     let begin = move || {
         // The run needs the rules anyway, so they are not skipping's to pay for.
         opened.bind_rules(stage);
-        opened.executor.skippers.account.run(|| (loan.skipper().begin(&opened.iteration, &lookups), loan))
+        opened.executor.skippers.account.run(|| {
+            if may_settle {
+                return (loan.skipper().begin(&opened.iteration, &lookups), loan);
+            }
+            loan.skipper().watch(&opened.iteration, &lookups);
+            (Decision::Run(None), loan)
+        })
     };
     let begin = || begin().map_err(EvalError::from);
     let (executor, version) = (&slot.opened.executor, slot.opened.version);

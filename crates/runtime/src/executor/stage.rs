@@ -62,32 +62,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
     if outline.applies_rules && lanes > 1 {
         bind_rules(opened, id).await?;
     }
-    let lookups =
-        join_all(Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)))).await;
-    let has_lasting_source = match stage.source {
-        Source::Table(table) if !executor.start.is_tight => {
-            executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
-        }
-        _ => false,
-    };
-    let edges = opened.live_edges(id);
-    let directories = executor.directories(id, lanes_at_once(executor, id)).await;
-    // A lane that waits for a bucket keeps its permit, but not its thread.
-    let permits_each = 1 + usize::from(awaits_bucket(executor, id));
-    let threads = Arc::new(Semaphore::new(permits_each * executor.host.runtime.threads()));
-    let slot = Slot {
-        opened: opened.clone(),
-        stage: id,
-        lookups,
-        directories,
-        threads,
-        edges,
-        has_lasting_source,
-        wave: 0,
-        split: Default::default(),
-        remainders: Vec::new(),
-        piecemeal: Arc::default(),
-    };
+    let slot = slot(opened, id).await;
     if let Source::Inputs { inputs, .. } = &stage.source {
         let rows: u64 = inputs.iter().map(|&input| executor.plan.graph.inputs[input].rows).sum();
         slot.piecemeal.expect(executor, rows as usize / executor.start.worker_group.len());
@@ -117,6 +92,38 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         executor.finished[id].update(|finished| *finished = version.max(*finished));
     }
     Ok(())
+}
+
+/// Waits for the tables that the stage reads.
+pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
+    let (executor, version) = (&opened.executor, opened.version);
+    let (stage, outline) = (&executor.plan.stages[id], &executor.outlines[id]);
+    let lookups =
+        join_all(Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)))).await;
+    let has_lasting_source = match stage.source {
+        Source::Table(table) if !executor.start.is_tight => {
+            executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
+        }
+        _ => false,
+    };
+    let edges = opened.live_edges(id);
+    let directories = executor.directories(id, lanes_at_once(executor, id)).await;
+    // A lane that waits for a bucket keeps its permit, but not its thread.
+    let permits_each = 1 + usize::from(awaits_bucket(executor, id));
+    let threads = Arc::new(Semaphore::new(permits_each * executor.host.runtime.threads()));
+    Slot {
+        opened: opened.clone(),
+        stage: id,
+        lookups,
+        directories,
+        threads,
+        edges,
+        has_lasting_source,
+        wave: 0,
+        split: Default::default(),
+        remainders: Vec::new(),
+        piecemeal: Arc::default(),
+    }
 }
 
 /// Otherwise each lane would compile the stage's rules. It goes ahead of the older versions' work, so that it is done

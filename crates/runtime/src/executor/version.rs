@@ -40,30 +40,13 @@ pub(super) struct Opened {
 }
 
 /// An `Open` has come round the back edge.
-pub(super) fn open(
-    executor: &Arc<Executor>,
-    Open { version, last, saving, state: encoded_state, work }: Open,
-) -> Result<(), Fault> {
-    if work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
+pub(super) fn open(executor: &Arc<Executor>, open: Open) -> Result<(), Fault> {
+    if open.work.plan.is_some_and(|of_coordinator| of_coordinator != executor.plan_digest()) {
         return Err(Fault::RetryableFailure(RetryableFailure::OtherPlan));
     }
+    let version = open.version;
     executor.meter.open_version(version);
-    let state = decode_state(executor, &encoded_state)?;
-    let opened = Arc::new(Opened {
-        executor: executor.clone(),
-        iteration: Arc::new(Iteration::new(version, last, state.clone(), executor.rules.clone())),
-        digest: Digest::of_parts(&encoded_state),
-        begun: executor.ahead.open(version),
-        binding: tokio::sync::Mutex::default(),
-        built: Built::default(),
-        resident_bytes: 0.into(),
-        version,
-        last,
-        saving,
-        encoded_state,
-        state,
-        work,
-    });
+    let opened = Opened::new(executor, open)?;
     let (run, epoch, state) = (&executor.start.run.id, executor.start.epoch, opened.digest);
     trace!(executor, event = "opened", run, epoch, version, %state);
     opened.targets().try_for_each(|target| executor.inlets.expect(target, version, opened.digest))?;
@@ -89,6 +72,28 @@ pub(super) fn overhead_bytes(rows: &RecordBatch) -> usize {
 }
 
 impl Opened {
+    pub fn new(
+        executor: &Arc<Executor>,
+        Open { version, last, saving, state: encoded_state, work }: Open,
+    ) -> Result<Arc<Self>, Fault> {
+        let state = decode_state(executor, &encoded_state)?;
+        Ok(Arc::new(Self {
+            executor: executor.clone(),
+            iteration: Arc::new(Iteration::new(version, last, state.clone(), executor.rules.clone())),
+            digest: Digest::of_parts(&encoded_state),
+            begun: executor.ahead.open(version),
+            binding: tokio::sync::Mutex::default(),
+            built: Built::default(),
+            resident_bytes: 0.into(),
+            version,
+            last,
+            saving,
+            encoded_state,
+            state,
+            work,
+        }))
+    }
+
     async fn run(self: &Arc<Self>) -> Result<(), Fault> {
         let (executor, version) = (&self.executor, self.version);
         self.restore().await?;

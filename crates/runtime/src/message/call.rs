@@ -59,6 +59,8 @@ pub enum Request {
     Rows { fence: Fence, part: Key, from_batch: usize, haste: Haste },
     /// Gets [`Reply::Yes`] once the worker has done the work before the loop, and if it is a hub, each of its row has.
     Prepared { fence: Fence },
+    /// To a newcomer in a standby: settle rows for these states of the loop. Gets [`Reply::Yes`] once that is done.
+    Rehearse { fence: Fence, states: Vec<(Version, Vec<Bytes>)> },
     /// What these workers have done in an epoch. Gets [`Reply::Reading`].
     Survey(Survey),
     /// How many rows this stretch of the epoch has had. Gets [`Reply::Counts`].
@@ -138,7 +140,7 @@ impl Rpc for Request {
     }
 
     fn traffic(&self) -> Traffic {
-        if matches!(self, Self::Rows { .. } | Self::File { .. } | Self::Answer { .. }) {
+        if matches!(self, Self::Rows { .. } | Self::Rehearse { .. } | Self::File { .. } | Self::Answer { .. }) {
             Traffic::Bulk
         } else {
             Traffic::Control

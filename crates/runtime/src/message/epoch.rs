@@ -168,6 +168,7 @@ impl Open {
         open.work.stages.extend(own.stages);
         open.work.tables.extend(own.tables);
         open.work.shards.extend(own.shards);
+        open.work.replicas.extend(own.replicas);
         open
     }
 }
@@ -183,6 +184,9 @@ pub struct Work {
     pub plan: Option<Digest>,
     /// Before the loop: the tables that are needed.
     pub tables: BTreeMap<TableId, Supply>,
+    /// Before the loop: those of them that this worker first copies, and from whom.
+    #[serde(default)]
+    pub replicas: BTreeMap<TableId, Rank>,
     /// Before the loop: for each sharded stage or table, the shards that want rows.
     pub shards: BTreeMap<Target, BTreeSet<usize>>,
     /// Before the loop: the stages and tables whose rows come in waves.
