@@ -93,3 +93,27 @@ Three cases only copy, ahead of the loop: shards, which all would have to scan f
 
 **Moves for speed** now need a gain of 20%, and it is found by playing the newest 16 versions again with the new shares. Means over a stretch had promised what the next slowest worker of each version then took.
 A switch for any other reason leaves the shares as they are. Before, each one also followed the newest noise.
+
+## Rehearsal
+
+**Problem.** With its rows in place, `calibrate` still lost 1.4 s at each switch. The newcomer ran all its rows until it had seen the state move, and then made its passes, and everyone waited for it.
+
+Loop End keeps the newest eight states. A standby's newcomers are shown those, and settle their rows for the last; then once more, as the state has moved on meanwhile. No lane runs, so this serves only stages that read nothing but prepared tables and the state.
+It takes the newcomer 0.9 to 1.1 s, beside the loop. Two rules keep the others' boxes:
+
+- A worker that gives one split away loses all its boxes. So where a plan skips rows, a leaver's standby moves the leaver's splits alone.
+- A machine that returns in a rolling restart waits for the next leaver, until the wait has cost as much as a switch would. `rings` had paid two switches for each restart, at 0.8 s each.
+
+`calibrate`, 300 iterations on 8 machines, with the day's times and links of 800 Mbit/s, one run each: calm 22.5 s; with restarts 31.4 s before these three, and 27.8 s after. Working on 7 machines of 8 accounts for 25.2 s.
+The longest gap between two saves at a switch fell from 0.9 s to 0.4 s, of which 0.3 s is the saver's own pace.
+
+A worker that lacks a replicated table now copies it inside its own version 0, where all had waited 0.25 to 0.5 s for that before any began to read. This was not timed by itself.
+
+**A bug that the simulator found.** A stopping worker asked each of its executors how long to stay. A standby's fence is in no record, so that one said 8 s, and the worker left an epoch that still needed it.
+
+## The first seconds of a wide load
+
+On 400 workers of 50 machines `logistic` prepared for 9 s from cached columns, with 59% of the cores idle. For 3.5 s nothing was scanned at all, and a cold `calibrate` had the same hole.
+The 30 splits of `providers` had gone to the first 30 workers by name, which were on four machines. Each of those broadcast 1.28 GB through its one link. Equal workers now take turns machine by machine, so no machine sends more than 160 MB. One host cannot time this.
+
+The other 38 s of the cold load were the store's. One machine, which lost 45 to 69% of its time to its host, had under 5% of it idle throughout. In the last 8 s its part of the store took 44% of its cores, and the median machine's 1%.
