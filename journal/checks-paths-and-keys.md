@@ -38,6 +38,18 @@ A row that gives way must not be counted as one that a trigger has dropped, and 
   is asked at the submission. Each covers what the others forget: a restore, a delete, an outage. To rank a run at its first delivery would let a slow night beat the next, if each has a cluster of its own.
 - A writer that froze in a transaction of a run that was then deleted kept its turn for as long as it was frozen. A run that waits now ends a holder that has sent nothing for 10 s.
 
+**Without clocks.** The clock still ordered two clusters' runs if the earlier had not delivered yet, or the database was down. Now a submission also enters its rank in the database, by a compare-and-set against
+other clusters' entries for its tables, and the clock is gone. If the database is down, two clusters have no way to each other, so no rule can find their order:
+
+| then | |
+| --- | --- |
+| refuse the submission | It is exact, but a run should not wait for its database, and one cluster alone is never in doubt. |
+| go by the clock | It is mostly right, and silent when it is not. |
+| go by who delivers first | It is wrong half the time, even with good clocks. |
+| **accept, and wait for a person if another cluster has entered a run for the table since this one last did** | Chosen. |
+
+The price: `baton run` without a cluster is a new cluster each night. If it starts while the database is down, its delivery waits for one `INSERT`, or for the night to be run again.
+
 ## Paths
 
 The values are put in before anything else sees a path, so rights, pins and `show` go by the real one. A value with a wildcard is refused, and not escaped: a path is a glob only if it does not exist,

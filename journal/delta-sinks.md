@@ -34,6 +34,34 @@ What thinking through failures added:
 - A new log in a folder of plain Parquet files would have the next vacuum remove them. No table is made there.
 - A checkpoint at every 100th version, in the background, would never have been written by `baton run` without a cluster, which exits first. It is now due by the distance from the last.
 
+## A vacuum that spares too little
+
+A vacuum chooses its files by the table as it was, and removes them later. With a retention of next to nothing it takes a staged file, before or after the commit that names it. The table then could not be read, and the
+status said that all was delivered. The format has no way to reserve a file.
+
+| option | why not |
+| --- | --- |
+| Look once more before the commit; wait for an open `VACUUM START` | It only narrows the gap. `deltalake` chooses before it commits that, and Spark may commit nothing. |
+| Names that begin with `_` | No vacuum would ever remove them, also after a `DELETE`. |
+| A tombstone for each name, committed first | It doubles the commits, and a partitioned job does not know its files beforehand. |
+| A time of change in the future | Only in a folder. |
+| Take the commit back, and deliver again | `retain` may let the rows go in between, and a compaction may have merged the other files. |
+| **Write the file again, under its name** | Chosen. The log does not change, so it is harmless twice, and heals old versions too. |
+
+A commit's `commitInfo` says which batches each job had. The sink writer looks for a commit's files when it first reads that, after each `VACUUM` in the log, and at ages that grow fourfold up to an hour.
+A file that is missing, and that no commit has removed, is made again and must have the same size, statistics and digest of rows. Until then the run's progress counts as the one before that commit, so `delete` and `retain` wait.
+
+What remains: the table cannot be read for those seconds. A worker that takes over looks at the last 64 commits only. Nobody looks once the run is deleted, or `baton run` without a cluster has ended.
+
+## An independent check
+
+Two streams went to one partitioned table in SeaweedFS, beside another writer and a compaction, with a reader that compared every 4 s. The sink writer was killed and paused, the store cut and silenced, the catalog paused,
+and the table vacuumed, each twice. All 153 versions arrived once. Then full vacuums without retention ran back to back for 25 s: files of commits were written again 14 times, and all 235 versions were right.
+It was run once. Workers were not cut off from each other.
+
+A worker that could read the table but not commit kept the lease, and left a version's files with each retry. After any failure it now first writes and removes a small file in the folder and in the log.
+If that fails, a worker for which it works takes over. Both make the same trial, so a fault that they share does not send the lease round.
+
 ## Speed
 
 `bench/delta_sink.py`: an integer, a float and a short text, on three workers of one thread and three cores of a very busy host, with the table in memory.

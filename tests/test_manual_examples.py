@@ -167,7 +167,7 @@ def test_a_topic(tmp_path):
                 tmp_path,
                 {},
                 "SELECT claim_id, provider_id, amount_cents FROM live",
-                inputs=fragment("kafka", "kafka:"),
+                inputs=fragment("kafka", "live:"),
             ),
         ) == [(1, 2, 3)]
 

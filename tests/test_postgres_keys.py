@@ -134,6 +134,44 @@ def test_the_later_run_wins_though_its_workers_clock_is_behind(database, cache, 
         night(SmallRuns(cluster, tmp_path), "new")
 
 
+def test_no_clock_orders_the_runs_of_two_clusters(database, cache, tmp_path):
+    def night(runs, name, table="queue"):
+        return runs.submit(keyed(f"SELECT id, '{name}' AS who FROM days", table, inputs={"days": "days/{iteration}/"}))
+
+    def site(name, **clock):
+        return Cluster(tmp_path / name, 2, BATON_POSTGRES_CLAIMS=database.url, **clock)
+
+    def winner(*runs):
+        for cluster, run in runs:
+            cluster.command("status", run, "--follow")
+        return database.query("SELECT who FROM queue")[0][0]
+
+    with site("a", **on_host(cache, "a", 86400)) as a, site("b") as b:
+        ahead, right = SmallRuns(a, tmp_path / "1"), SmallRuns(b, tmp_path / "2")
+        for runs in ahead, right:
+            runs.batch(1, {"id": [1]})
+        # The earlier run has delivered nothing when the later is submitted.
+        query = "SELECT id, 'early' AS who FROM days WHERE $iteration = 2"
+        ahead.batch(2, {"id": [1]})
+        database.query("CREATE TABLE queue (not_yet int)")
+        early = ahead.finish(keyed(query, iterations=2, inputs={"days": "days/{iteration}/"}))
+        late = night(right, "late")
+        database.query("DROP TABLE queue")
+        assert winner((a, early), (b, late)) == "late"
+        # Nothing can order these two, so the one whose cluster has missed a run waits. Another table is in no doubt.
+        database.kill()
+        early, late, apart = night(ahead, "earlier"), night(right, "later"), night(ahead, "apart", "apart")
+        database.start()
+        assert winner((b, late), (a, apart)) == "later"
+        row = re.search(
+            r"baton_progress: (\(.*\))", wait_for_reason(a, early, "missed this run's submission")["reason"]
+        )[1]
+        assert winner() == "later"
+        database.query(f"INSERT INTO baton_progress VALUES {row}")
+        assert winner((a, early)) == "earlier"
+        assert winner((b, night(right, "last"))) == "last"
+
+
 @pytest.mark.parametrize("is_pooled", [False, True])
 def test_a_deleted_runs_frozen_writer_does_not_keep_its_turn(is_pooled, database, tmp_path):
     database.query(

@@ -48,6 +48,7 @@ broker.heartbeat.interval.ms=200
 broker.session.timeout.ms={session_ms}
 replica.lag.time.max.ms=3600000
 offsets.topic.replication.factor=1
+offsets.topic.num.partitions=2
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 transaction.state.log.num.partitions=1
@@ -191,13 +192,12 @@ class Kafka:
 
     def await_stable(self, topic, ends):
         """A transaction's markers are written only after its producer has been answered."""
+        wait_for("the transactions' markers", lambda: self.is_stable(topic, ends))
 
-        def are_reached():
-            asked = {TopicPartition(topic, partition): OffsetSpec.latest() for partition in ends}
-            found = self.admin.list_offsets(asked, isolation_level=IsolationLevel.READ_COMMITTED)
-            return {key.partition: it.result().offset for key, it in found.items()} == ends
-
-        wait_for("the transactions' markers", are_reached)
+    def is_stable(self, topic, ends):
+        asked = {TopicPartition(topic, partition): OffsetSpec.latest() for partition in ends}
+        found = self.admin.list_offsets(asked, isolation_level=IsolationLevel.READ_COMMITTED)
+        return {key.partition: it.result().offset for key, it in found.items()} == ends
 
     def log_file(self, topic, partition):
         return self.folder / f"data/{topic}-{partition}/{0:020}.log"

@@ -34,6 +34,10 @@ class Bucket:
     def ids(self):
         return read(self.path, **self.options)["id"].to_pylist()
 
+    def files(self):
+        listed = self.s3.client.list_objects_v2(Bucket=self.name)["Contents"]
+        return [it["Key"] for it in listed if "/part-" in it["Key"]]
+
     def hold(self, method, pattern):
         """The next such request waits before the store. Gives the events of its arrival and of its release."""
         arrived, released = threading.Event(), threading.Event()
@@ -107,6 +111,63 @@ def test_lost_answers_false_answers_an_outage_and_a_vacuum_of_staged_files(runs,
     released.set()
     reach(runs.cluster, 5)
     assert bucket.ids() == [1, 2, 3, 4, 5]
+
+
+def test_a_file_that_a_vacuum_takes_around_its_commit_is_written_again(runs, bucket):
+    step(runs, bucket, 1)
+    reach(runs.cluster, 1)
+    # A vacuum need not tell the log, so all that shows of it is that a file has gone.
+    before, (arrived, released) = set(bucket.files()), bucket.hold("PUT", r"2\.json")
+    step(runs, bucket, 2)
+    assert arrived.wait(240)
+    [staged] = set(bucket.files()) - before
+    bucket.s3.client.delete_object(Bucket=bucket.name, Key=staged)
+    released.set()
+    wait_for("the file", lambda: staged in bucket.files())
+    reach(runs.cluster, 2)
+    assert bucket.ids() == [1, 2]
+    # This one has chosen its files before the commit, and removes them after the writer's death.
+    before = set(bucket.files())
+    step(runs, bucket, 3)
+    reach(runs.cluster, 3)
+    os.kill(sink_writer(runs.cluster)["pid"], signal.SIGKILL)
+    bucket.s3.client.delete_object(Bucket=bucket.name, Key=(set(bucket.files()) - before).pop())
+    wait_for("the file", lambda: len(bucket.files()) == 3)
+    assert bucket.ids() == [1, 2, 3]
+    # What was rightly removed stays away.
+    DeltaTable(bucket.path, **bucket.options).delete("id = 2")
+    DeltaTable(bucket.path, **bucket.options).vacuum(0, False, False)
+    step(runs, bucket, 4)
+    reach(runs.cluster, 4)
+    assert (bucket.ids(), staged in bucket.files()) == ([1, 3, 4], False)
+
+
+def test_a_missing_file_that_cannot_be_written_again_is_reported(runs, bucket):
+    step(runs, bucket, 1)
+    reach(runs.cluster, 1)
+    bucket.proxy.fault = lambda method, path: 403 if method == "PUT" and "part-" in path else None
+    bucket.s3.client.delete_object(Bucket=bucket.name, Key=bucket.files()[0])
+    assert wait_for_reason(runs.cluster, "live", "cannot be written again")["version"] == 0
+    runs.cluster.command("cancel", "live")
+    assert "may never get" in runs.refusal("delete", "live")
+    DeltaTable(bucket.path, **bucket.options).repair(dry_run=False)
+    reach(runs.cluster, 1)
+
+
+def test_a_worker_that_can_commit_takes_over_and_retries_leave_no_files(bucket, tmp_path):
+    options = "--allow-write", f"s3://{bucket.name}/lake"
+    with Cluster(tmp_path / "cluster", 2, *options, **bucket.proxy.environment) as cluster, Proxy(bucket.s3) as other:
+        step(runs := SmallRuns(cluster, tmp_path), bucket, 1)
+        reach(cluster, 1)
+        bucket.proxy.fault = lambda method, path: 403 if method == "PUT" and "_delta_log" in path else None
+        step(runs, bucket, 2)
+        wait_for("some retries", lambda: sum(it[2] == 403 for it in bucket.proxy.log) > 4)
+        assert len(bucket.files()) == 2
+        cluster.processes.env |= other.environment
+        cluster.options[1] = 3
+        cluster.up()
+        reach(cluster, 2)
+        assert bucket.ids() == [1, 2]
 
 
 def test_a_store_that_would_replace_a_commit_gets_none(runs, bucket):

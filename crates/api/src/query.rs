@@ -29,7 +29,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
-use crate::{answer::Answer, csv, guard::Caller, state_json::json_lines};
+use crate::{answer::Answer, csv, guard::Caller};
 
 /// So many batches are being turned into the client's format at a time.
 const BATCHES_AT_ONCE: usize = 4;
@@ -57,7 +57,7 @@ impl RowFormat {
         Ok(vec![match (self, frame) {
             (Self::Frames, frame) => return Ok(frame.encode().into()),
             (_, AnswerFrame::Failed(refusal)) => return Err(ArrowError::ExternalError(refusal.into())),
-            (Self::Json, AnswerFrame::Rows(rows)) => json_lines(&ipc::from_wire(columns, rows)?)?.into(),
+            (Self::Json, AnswerFrame::Rows(rows)) => baton_types::json_lines(&ipc::from_wire(columns, rows)?)?.into(),
             (Self::Csv, AnswerFrame::Head { .. }) => lines(&mut [csv::plain_header(columns)].into_iter()),
             (Self::Csv, AnswerFrame::Rows(rows)) => lines(&mut csv::plain_records(&ipc::from_wire(columns, rows)?)?),
             (Self::Arrow, AnswerFrame::Head { .. }) => {

@@ -54,17 +54,18 @@ pub struct AllowData {
     /// worker needs one [default: anywhere]
     #[arg(long, value_name = "ROOT")]
     pub allow_data: Vec<String>,
-    /// Sinks may write tables only below this folder or s3://bucket/prefix. Give it once for each [default: nowhere, but anywhere
-    /// on one host without --allow-data]
+    /// Sinks may write only below this folder, s3://bucket/prefix, or kafka://connection with or without /topic. Give it once for each
+    /// [default: tables only on one host without --allow-data, and topics only on an open cluster]
     #[arg(long, value_name = "ROOT")]
     pub allow_write: Vec<String>,
 }
 
 impl AllowData {
     /// Where runs may write. No root may hold one of the folders in `private`.
-    pub fn writable(&self, private: &[&Path]) -> Result<Writable> {
+    pub fn writable(&self, is_secured: bool, private: &[&Path]) -> Result<Writable> {
+        let unnamed = Writable { roots: None, is_confined: !self.allow_data.is_empty(), is_secured };
         if self.allow_write.is_empty() {
-            return Ok(if self.allow_data.is_empty() { Writable::OnOneHost } else { Writable::Nowhere });
+            return Ok(unnamed);
         }
         let roots = AllowedRoots::new(&self.allow_write).context("check --allow-write")?;
         if let Some(folder) = private.iter().find(|folder| folder.canonicalize().is_ok_and(|it| roots.holds(&it))) {
@@ -73,7 +74,7 @@ impl AllowData {
                 folder.display()
             );
         }
-        Ok(Writable::Below(roots))
+        Ok(Writable { roots: Some(roots), ..unnamed })
     }
 
     /// The limit, if there is one. No root may hold one of the folders in `private`.

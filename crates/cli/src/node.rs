@@ -177,6 +177,9 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         let credentials = args.exposure.credentials(&args.listen, &config.address)?;
         let connections = config::get().connections(credentials.is_some())?;
         config.connections.extend(connections.iter().map(|connection| connection.name().to_owned()));
+        config.connections.extend(
+            baton_connectors::kafka_connections().map(|name| baton_protocol::delivery::kafka_connection(&name)),
+        );
         let (host, clients) = Host::real(&args.dir, listener, threads, credentials.clone())
             .with_context(|| format!("cannot use the folder {}", args.dir.display()))?;
         let catalog = baton_catalog::connect_worker(&args.catalog, credentials.as_deref(), &args.dir)?;
@@ -186,7 +189,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         }
         let private = Vec::from_iter([args.dir.as_path()].into_iter().chain(args.exposure.folder()));
         let roots = args.data.roots(credentials.is_some(), &private)?;
-        let writable = args.data.writable(&private)?;
+        let writable = args.data.writable(credentials.is_some(), &private)?;
         let restrictions = args.restrict.apply(credentials.is_some(), roots.as_ref())?;
         if let Some(roots) = roots {
             roots.enforce();

@@ -70,7 +70,10 @@ pub use source::{
     captured::Capture,
     delta::{DELTA_HEAD_TASK, DELTA_LOG_TASK, DeltaHead, delta_head},
     iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
-    kafka::{Cutter, Cutting, KAFKA_VARIABLES, PinnedTopic, files_of_cut, resume, use_kafka_clusters},
+    kafka::{
+        Cutter, Cutting, GroupOffset, GroupReader, KAFKA_VARIABLES, PinnedTopic, Producer, ProducerError, files_of_cut,
+        kafka_connections, resume, use_kafka_clusters,
+    },
     model::sent_model,
     table::pins::{files_stamp, list_logged, log_stamp, pin_objects},
 };

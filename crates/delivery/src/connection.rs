@@ -11,7 +11,7 @@ use baton_protocol::{
 
 use crate::{
     postgres,
-    sink::{DELTA, POSTGRES, Sink},
+    sink::{POSTGRES, Sink},
 };
 
 /// A name, and the way to a database. It has no `Debug`, as it holds a password.
@@ -59,9 +59,9 @@ impl Connection {
         self.readable.clone()
     }
 
-    /// What stands for one, for the runs' Delta tables with this name.
-    pub(crate) fn to_lake(name: String, sink: Arc<dyn Sink>) -> Self {
-        Self { kind: DELTA, sink, readable: Arc::new(OnlyForDelivery(name.clone())), name }
+    /// What stands for one, for a lake or for brokers.
+    pub(crate) fn of_kind(kind: usize, name: String, sink: Arc<dyn Sink>) -> Self {
+        Self { kind, sink, readable: Arc::new(OnlyForDelivery(name.clone())), name }
     }
 
     fn parse(name: &str, url: &str, trust: Trust) -> Result<Self, String> {

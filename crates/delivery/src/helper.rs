@@ -3,13 +3,20 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use baton_frontend::{Deliverer, DelivererReply, DelivererRequest};
+use baton_frontend::{Deliverer, DelivererReply, DelivererRequest, Worker};
 
-use crate::{Connection, delta::Lake};
+use crate::{
+    Connection, Writable,
+    delta::Lake,
+    ranks::table_names,
+    sink::{Result, RetryableFailure, Session},
+};
 
 pub struct Helper {
     pub connections: Vec<Arc<Connection>>,
     pub lake: Arc<Lake>,
+    pub worker: Worker,
+    pub writable: Arc<Writable>,
 }
 
 #[async_trait]
@@ -18,15 +25,37 @@ impl Deliverer for Helper {
         self.lake.locate(path).await
     }
 
+    fn check_topic(&self, connection: &str, topic: &str) -> Result<(), String> {
+        self.writable.check_topic(connection, topic)
+    }
+
     async fn answer(&self, request: DelivererRequest) -> Result<DelivererReply, String> {
-        let reply = match request {
+        self.reply(request).await.map_err(|failure| failure.to_string())
+    }
+}
+
+impl Helper {
+    async fn reply(&self, request: DelivererRequest) -> Result<DelivererReply> {
+        match request {
             DelivererRequest::Stage { job } => self.lake.stage_for_another(&job).await.map(DelivererReply::Staged),
-            DelivererRequest::HighestRank { connection } => {
-                let known =
-                    self.connections.iter().find(|it| it.name == connection).ok_or("it has no such connection")?;
-                async { known.sink.connect().await?.highest_rank().await }.await.map(DelivererReply::HighestRank)
+            DelivererRequest::Ranks { connection, tables } => {
+                let (session, site) = (self.connect(&connection).await?, self.worker.site().await?);
+                let (highest, entries) = session.ranks(&table_names(tables.iter().map(String::as_str))).await?;
+                Ok(DelivererReply::Ranks {
+                    highest,
+                    foreign: entries.iter().filter(|it| it.cluster != site.identity).count(),
+                })
             }
-        };
-        reply.map_err(|failure| failure.to_string())
+            DelivererRequest::EnterRank { connection, tables, rank, foreign } => {
+                let (session, site) = (self.connect(&connection).await?, self.worker.site().await?);
+                let tables = table_names(tables.iter().map(String::as_str));
+                session.enter_rank(&tables, (&site.identity, rank), foreign).await.map(DelivererReply::Entered)
+            }
+        }
+    }
+
+    async fn connect(&self, connection: &str) -> Result<Box<dyn Session>> {
+        let known = self.connections.iter().find(|it| it.name == connection);
+        known.ok_or_else(|| RetryableFailure::Other("it has no such connection".into()))?.sink.connect().await
     }
 }

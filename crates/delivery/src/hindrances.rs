@@ -43,6 +43,7 @@ impl SinkWriter {
             match *wanted {
                 Wanted::Page(from) => self.worker.read(&run.id, page_from(from)).await.is_ok(),
                 Wanted::Progress => self.can_ask(&run.uid).await,
+                Wanted::Writing => self.can_write(run).await,
                 Wanted::Rows(sink, ref batch) => self.worker.sink_rows(&run.id, &run.uid, sink, batch).await.is_ok(),
             }
         };

@@ -8,17 +8,19 @@ use baton_catalog::{Catalog, Entry, Revision, Unavailable};
 use baton_frontend::Worker;
 use baton_protocol::{
     bounds::MAX_DELTA_TABLES,
-    delivery::{REPORTS, Report, delta_connection},
+    delivery::{REPORTS, Report, delta_connection, kafka_connection},
     stored,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Connection,
-    delta::{Lake, Tables, Writable},
+    Connection, Writable,
+    delta::{Lake, Tables},
     helper::Helper,
     hindrances::is_hindered,
+    kafka::Brokers,
     restraint::{Restraint, Transaction},
+    sink::{DELTA, KAFKA},
     sink_writer::SinkWriter,
 };
 
@@ -33,9 +35,19 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 /// Has the worker stand by as the sink writer of each connection, and be that whenever no other is. For Delta tables it does so from
 /// when a run has some.
 pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>, writable: Writable) {
+    let writable = Arc::new(writable);
     let (connections, lake) =
-        (Vec::from_iter(connections.into_iter().map(Arc::new)), Lake::new(worker.clone(), writable));
-    worker.set_deliverer(Arc::new(Helper { connections: connections.clone(), lake: lake.clone() }));
+        (Vec::from_iter(connections.into_iter().map(Arc::new)), Lake::new(worker.clone(), writable.clone()));
+    worker.set_deliverer(Arc::new(Helper {
+        worker: worker.clone(),
+        connections: connections.clone(),
+        lake: lake.clone(),
+        writable: writable.clone(),
+    }));
+    for name in baton_connectors::kafka_connections().map(|name| kafka_connection(&name)) {
+        let brokers = Arc::new(Brokers::new(worker.clone(), writable.clone(), name.clone()));
+        spawn(serve(worker.clone(), catalog.clone(), Connection::of_kind(KAFKA, name, brokers).into()));
+    }
     for connection in connections {
         worker.add_readable(&connection.name, connection.readable());
         spawn(serve(worker.clone(), catalog.clone(), connection));
@@ -45,7 +57,7 @@ pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Conne
         worker.ready().await;
         for number in 1..=MAX_DELTA_TABLES {
             worker.until_delta_tables(number).await;
-            let connection = Connection::to_lake(delta_connection(number), Arc::new(Tables::new(lake.clone())));
+            let connection = Connection::of_kind(DELTA, delta_connection(number), Arc::new(Tables::new(lake.clone())));
             spawn(serve(worker.clone(), catalog.clone(), connection.into()));
         }
     });

@@ -155,10 +155,14 @@ impl SinkWriter {
         } else if own.digest != theirs.digest && doubtful.0.len() > EmptyVersions::MOST {
             return Err(self.incomparable(run, theirs));
         }
-        let (change, cluster) =
-            (Change { run, from: own.last, to: own.last, keeps_receipt: true }, self.identity().await?);
+        self.renew_mark(session, run, own.last, true).await
+    }
+
+    /// Commits the run's progress as it is, and as this cluster's.
+    pub async fn renew_mark(&self, session: &dyn Session, run: &Run, at: Version, keeps_receipt: bool) -> Result<()> {
+        let (change, cluster) = (Change { run, from: at, to: at, keeps_receipt }, self.identity().await?);
         session.begin(&change, &[]).await?;
-        session.commit(&change, &Receipt { after: own.last, last: own.last, digest: 0, cluster: cluster.into() }).await
+        session.commit(&change, &Receipt { after: at, last: at, digest: 0, cluster: cluster.into() }).await
     }
 
     fn incomparable(&self, run: &Run, theirs: &Receipt) -> RetryableFailure {

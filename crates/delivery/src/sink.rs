@@ -12,13 +12,14 @@ use baton_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{delta, postgres, transaction::PageRows};
+use crate::{delta, kafka, postgres, transaction::PageRows};
 
 /// Every kind of sink.
-pub const KINDS: &[Kind] = &[postgres::KIND, delta::KIND];
+pub const KINDS: &[Kind] = &[postgres::KIND, delta::KIND, kafka::KIND];
 /// Their places in that list.
 pub const POSTGRES: usize = 0;
 pub const DELTA: usize = 1;
+pub const KAFKA: usize = 2;
 
 /// A kind of sink.
 pub struct Kind {
@@ -26,7 +27,9 @@ pub struct Kind {
     pub encode: Encode,
     /// The exclusive or of a hash of each row in such a piece. So it does not depend on where the pieces are cut.
     pub digest: fn(&[u8]) -> u64,
-    /// Where commits are dear: the least time between two of a run that goes on. Each then has all the versions that there are.
+    /// Versions with rows share a commit up to about so many stored bytes, as a failure wastes all of that work.
+    pub shared_bytes: Option<u64>,
+    /// Where commits are dear: the least time between two of a run that goes on.
     pub commit_interval: Option<Duration>,
     /// What a person can do about a progress that cannot be gone by.
     pub advice: fn(&Run, Doubt) -> String,
@@ -44,9 +47,11 @@ pub enum Doubt {
     DiffersAfter(Version),
     /// Another cluster's receipt cannot be compared with the run.
     Incomparable,
+    /// Another cluster's run with a key may have been submitted before or after. This rank would make it the earlier.
+    Unranked(u64),
 }
 
-/// One database, or for each run one table in a lake.
+/// One database or set of brokers, or for each run one table in a lake.
 #[async_trait]
 pub trait Sink: Send + Sync {
     async fn connect(&self) -> Result<Box<dyn Session>>;
@@ -96,14 +101,36 @@ pub trait Session: Send + Sync {
         Ok(())
     }
 
-    /// The highest [rank](Delivery::rank) of the runs that have delivered with a key.
-    async fn highest_rank(&self) -> Result<u64> {
-        Ok(0)
+    /// Fails as a transaction would if this worker cannot write where the run's rows go. It leaves nothing that a reader sees.
+    async fn try_writing(&self, _run: &Run) -> Result<()> {
+        Ok(())
+    }
+
+    /// The highest [rank](Delivery::rank) of all, or 0, and those that are entered for these tables.
+    async fn ranks(&self, _tables: &[&str]) -> Result<(u64, Vec<RankEntry>)> {
+        Ok((0, Vec::new()))
+    }
+
+    /// Enters a cluster's rank durably, unless the number of other clusters' entries for these tables is no longer `foreign`.
+    async fn enter_rank(&self, _tables: &[&str], _rank: (&str, u64), _foreign: usize) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether the run's rank is settled: by its first rows, or by a person.
+    async fn has_delivered_with_rank(&self, _run: &Run) -> Result<bool> {
+        Ok(false)
     }
 
     fn is_closed(&self) -> bool {
         false
     }
+}
+
+/// A submission with a key, of which a database has been told.
+pub struct RankEntry {
+    pub table: String,
+    pub cluster: String,
+    pub rank: u64,
 }
 
 /// What a transaction does to a run's progress.
@@ -135,7 +162,7 @@ pub struct Run {
 impl Run {
     /// Those of its sinks whose rows replace others.
     pub fn keyed_sinks(&self) -> impl Iterator<Item = &Delivery> {
-        self.sinks.iter().filter(|sink| !sink.key.is_empty())
+        self.sinks.iter().filter(|sink| sink.rank > 0)
     }
 }
 
@@ -147,6 +174,8 @@ pub struct Committed {
     pub progress: Progress,
     /// The sum of the run's latest receipts, as far back as each has followed the one before.
     pub receipt: Option<Receipt>,
+    /// Whether it would expire, unless it is soon committed again.
+    pub needs_renewal: bool,
     /// Why none of this is known, though it is of other runs.
     pub failure: Option<String>,
 }
@@ -173,6 +202,16 @@ pub struct Receipt {
     pub cluster: String,
 }
 
+impl Receipt {
+    /// Its sum with the one `before`, if it follows that.
+    pub fn added_to(&self, before: Option<&Self>) -> Self {
+        match before.filter(|before| before.last == self.after) {
+            Some(before) => Self { after: before.after, digest: before.digest ^ self.digest, ..self.clone() },
+            None => self.clone(),
+        }
+    }
+}
+
 /// Which version of which run some rows are of.
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
@@ -181,6 +220,8 @@ pub struct Origin {
     pub version: Version,
     /// How many rows the sink has before them, in that version.
     pub offset: u64,
+    /// The sink's.
+    pub key: Vec<String>,
 }
 
 /// Why something was not done. The words go into the log and the catalog, so they quote no rows.

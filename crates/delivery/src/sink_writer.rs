@@ -72,6 +72,8 @@ pub struct Delivered {
     progress: BTreeMap<String, Progress>,
     /// Those that another cluster has delivered last.
     foreign: BTreeSet<String>,
+    /// Those whose mark must be committed again.
+    expiring: BTreeSet<String>,
     /// Those that it could not be asked about, with the reason.
     unknown: BTreeMap<String, String>,
 }
@@ -151,6 +153,7 @@ impl SinkWriter {
                 found.progress.version = self.shared_versions(id, &uid, theirs).await?;
                 delivered.foreign.insert(uid.clone());
             }
+            delivered.expiring.extend(found.needs_renewal.then(|| uid.clone()));
             delivered.progress.insert(uid, found.progress);
         }
         Ok(delivered)
@@ -159,6 +162,13 @@ impl SinkWriter {
     /// Whether this worker can ask about the run.
     pub async fn can_ask(&self, uid: &str) -> bool {
         self.progress(&[uid], None).await.is_ok_and(|found| found.unknown.is_empty())
+    }
+
+    /// Whether this worker can write where the run's rows go.
+    pub async fn can_write(&self, run: &RunStatus) -> bool {
+        let mut run = self.run_of(run);
+        run.sinks.retain(|sink| sink.connection == run.connection);
+        !run.sinks.is_empty() && async { self.connection.sink.connect().await?.try_writing(&run).await }.await.is_ok()
     }
 
     /// What was last known of a run that cannot be asked about.
@@ -191,7 +201,7 @@ impl SinkWriter {
     async fn find_behind<'a>(&self, runs: &'a [RunStatus]) -> Vec<&'a RunStatus> {
         let uids = Vec::from_iter(runs.iter().map(|run| run.uid.as_str()));
         let found = if runs.is_empty() { Ok(Delivered::default()) } else { self.progress(&uids, None).await };
-        let Ok(Delivered { progress, foreign, unknown }) =
+        let Ok(Delivered { progress, foreign, expiring, unknown }) =
             found.map_err(|failure| self.note_retry_status(failure.to_string()))
         else {
             return Vec::new();
@@ -205,7 +215,10 @@ impl SinkWriter {
             delivered.contains_key(&run.uid) && !self.worker.seems_marked(&run.id, &self.connection.name)
         };
         let is_behind = |run: &&RunStatus| {
-            delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version || needs_takeover(run) || is_unnoted(run)
+            delivered.get(&run.uid).copied().unwrap_or(0) < run.saved_version
+                || needs_takeover(run)
+                || is_unnoted(run)
+                || expiring.contains(&run.uid)
         };
         let behind = Vec::from_iter(runs.iter().filter(is_behind));
         if delivered.len() > MAX_REPORTED_RUNS {
@@ -288,6 +301,9 @@ impl SinkWriter {
             return self.make_progress(&*session, run, found.receipt.as_ref()).await.map(|()| (session, Sent::Part));
         }
         let delivered = found.progress.version;
+        if found.needs_renewal {
+            return self.renew_mark(&*session, run, delivered, false).await.map(|()| (session, Sent::Part));
+        }
         let wanted = Wanted::Page(delivered + 1);
         // The rights come second, so that they cover all of the page.
         let reading = async {
@@ -301,6 +317,9 @@ impl SinkWriter {
             Ok(_) | Err(Refusal::NotFound(_)) => return Ok((session, Sent::Nothing)),
             Err(refusal) => return Err(RetryableFailure::unread(refusal, wanted)),
         };
+        if !page.versions.is_empty() {
+            self.require_rank(&*session, run).await?;
+        }
         PageRows::new(self, run, &page).write(&*session, delivered).await?;
         let sent = match page.versions.last() {
             None => Sent::Nothing,

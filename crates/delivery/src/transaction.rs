@@ -17,9 +17,6 @@ use crate::{
     sink_writer::SinkWriter,
 };
 
-/// Versions share a commit up to about so many stored bytes, as a failure wastes all of that work.
-const SHARED_BYTES: u64 = 1 << 30;
-
 /// Where a transaction gets its rows: a page of a run.
 pub struct PageRows<'a> {
     pub writer: &'a SinkWriter,
@@ -47,10 +44,10 @@ impl<'a> PageRows<'a> {
         assert!(is_in_order, "a page holds consecutive versions from the one asked for");
         let table = |(at, sink)| Ok((sink, self.schema(at)?));
         let mut tables = run.sinks.iter().enumerate().map(table).collect::<Result<Vec<_>>>()?;
-        let (may_share, mut bytes) = (writer.kind().commit_interval.is_some(), 0);
+        let mut bytes = 0;
         let ends_transaction = |saved: &SavedVersion| {
             bytes += self.batches(saved).map(|rows| rows.batch.stored_bytes()).sum::<u64>();
-            let is_last = if may_share { bytes >= SHARED_BYTES } else { !self.is_empty(saved) };
+            let is_last = writer.kind().shared_bytes.map_or(!self.is_empty(saved), |most| bytes >= most);
             bytes = if is_last { 0 } else { bytes };
             is_last
         };
@@ -105,7 +102,8 @@ impl<'a> PageRows<'a> {
     pub async fn encode(&self, rows: Rows<'_>) -> Result<Encoded> {
         let columns = self.page.columns.sinks[self.positions[rows.sink]].arrow.clone();
         let (id, uid) = (self.run.id.clone(), self.run.uid.clone());
-        let origin = Origin { id, uid, version: rows.version, offset: rows.batch.offset };
+        let key = self.run.sinks[rows.sink].key.clone();
+        let origin = Origin { id, uid, key, version: rows.version, offset: rows.batch.offset };
         Encoded::start(self.writer.connection.kind, columns, self.read(rows).await?, origin).await
     }
 

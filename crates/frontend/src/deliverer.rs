@@ -24,6 +24,9 @@ pub trait Deliverer: Send + Sync {
     /// Where a table at this path really is, or why the worker may not write there.
     async fn locate(&self, path: &str) -> Result<String, String>;
 
+    /// Says why the worker may not write to this topic, if it may not.
+    fn check_topic(&self, connection: &str, topic: &str) -> Result<(), String>;
+
     /// Answers a call.
     async fn answer(&self, request: DelivererRequest) -> Result<DelivererReply, String>;
 }
@@ -31,10 +34,23 @@ pub trait Deliverer: Send + Sync {
 /// A call to a [`Deliverer`].
 #[derive(Serialize, Deserialize)]
 pub enum DelivererRequest {
-    /// For the highest [rank](Destination::rank) in a database.
-    HighestRank {
+    /// For what a database knows of [ranks](Destination::rank).
+    Ranks {
         /// The database's.
         connection: String,
+        /// A new run's, which have a key.
+        tables: Vec<String>,
+    },
+    /// Tells it of that run's rank, unless another cluster has told it of one since.
+    EnterRank {
+        /// The database's.
+        connection: String,
+        /// The same.
+        tables: Vec<String>,
+        /// The run's.
+        rank: u64,
+        /// As the database has given it.
+        foreign: usize,
     },
     /// Has rows written to a table's files, which no commit names yet.
     Stage {
@@ -46,8 +62,15 @@ pub enum DelivererRequest {
 /// What a [`DelivererRequest`] gets.
 #[derive(Serialize, Deserialize)]
 pub enum DelivererReply {
-    /// It is 0 if there is none.
-    HighestRank(u64),
+    /// What the database knows.
+    Ranks {
+        /// It is 0 if there is none.
+        highest: u64,
+        /// How many other clusters have entered for those tables.
+        foreign: usize,
+    },
+    /// Whether the database has taken the rank.
+    Entered(bool),
     /// What has been written.
     Staged(Bytes),
 }

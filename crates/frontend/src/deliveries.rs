@@ -15,7 +15,7 @@ use baton_protocol::{
     access::Sources,
     bounds::MAX_REPORTED_RUNS,
     copies::Member,
-    delivery::{Destination, Progress, REPORTS, Report, is_delta, variable},
+    delivery::{Destination, Progress, REPORTS, Report, is_delta, is_kafka, operators_name, topic_place, variable},
     record::RunRecord,
     stored,
     view::{Diagnostic, Refusal, RunStatus},
@@ -52,8 +52,15 @@ pub(crate) async fn destinations(
         } else if !parts.connections.contains(connection)
             && report(parts, connection).await.map_err(unavailable)?.is_none()
         {
-            let hint = format!("an operator sets {} to the database's URL, for the workers", variable(connection));
-            refuse(format!("no worker has a connection called `{connection}`"), hint);
+            let value = if is_kafka(connection) { "the brokers" } else { "the database's URL" };
+            let hint = format!("an operator sets {} to {value}, for the workers", variable(connection));
+            refuse(format!("no worker has a connection called `{}`", operators_name(connection)), hint);
+        } else if is_kafka(connection) {
+            let binding = worker.clearance.restrictions.over(sources, &Default::default());
+            check_place(&worker.clearance, &binding, &topic_place(connection, table))?;
+            if let Err(cause) = worker.deliverer().map_err(Refusal::Unavailable)?.check_topic(connection, table) {
+                refuse(cause, "an operator names a topic, or a whole connection, with --allow-write".into());
+            }
         }
     }
     if !diagnostics.is_empty() {

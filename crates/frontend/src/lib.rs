@@ -75,6 +75,7 @@ pub use crate::{
     deliverer::{Deliverer, DelivererReply, DelivererRequest},
     forks::{KeyPath, Question},
     metrics::WorkerMetrics,
+    ranks::RANK_STEP,
     request::AUDIT_TARGET,
     restore::Part,
     room::Reservation,

@@ -3,6 +3,7 @@
 use baton_cluster::Waiver;
 use baton_protocol::{
     access::{Clearance, Revocations, is_revoked_since, last_revocation},
+    delivery::TOPICS,
     record::RunRecord,
     restrictions::Restrictions,
     view::{Control, Refusal},
@@ -178,13 +179,15 @@ impl Worker {
     }
 }
 
-/// A run's `submitter` must be allowed to read the table at `place`, and nobody may be who does not meet the restrictions that bind the run.
+/// A run's `submitter` must be allowed to read the table or topic at `place`, and nobody may be who does not meet the restrictions that bind the run.
 pub(crate) fn check_place(submitter: &Clearance, binding: &Restrictions, place: &str) -> Result<(), Refusal> {
-    submitter.check_place(place)?;
+    let connection = place.strip_prefix(TOPICS).and_then(|rest| rest.split('/').next());
+    connection.map_or_else(|| submitter.check_place(place), |name| submitter.check_connection(name))?;
     if binding.iter().all(|it| submitter.restrictions.is_as_closed_as(place, it)) {
         return Ok(());
     }
+    let option = if connection.is_some() { "--restrict-postgres" } else { "--restrict-data" };
     Err(Refusal::Forbidden(format!(
-        "the run reads restricted data, and more groups may read {place}; an operator restricts that with --restrict-data"
+        "the run reads restricted data, and more groups may read {place}; an operator restricts that with {option}"
     )))
 }

@@ -101,8 +101,8 @@ mod tests {
         let key = vec![long(MAX_KEY_BYTES)];
         let destination = Destination {
             sink: long(128),
-            connection: long(24),
-            table: long(127),
+            connection: crate::delivery::kafka_connection(&long(24)),
+            table: long(249),
             key,
             rank: MOST,
             partition_by: vec![],

@@ -19,6 +19,10 @@ use crate::{
 pub const REPORTS: &str = "sink_writers/";
 
 const DELTA: &str = "delta.";
+const KAFKA: &str = "kafka.";
+
+/// How a [`topic_place`] begins.
+pub const TOPICS: &str = "kafka://";
 
 /// The table in which a database keeps how far each run has come.
 pub const PROGRESS_TABLE: &str = "baton_progress";
@@ -47,6 +51,26 @@ pub fn is_delta(connection: &str) -> bool {
     connection.starts_with(DELTA)
 }
 
+/// What stands for an operator's connection to Kafka, as one to PostgreSQL may have the same name.
+pub fn kafka_connection(name: &str) -> String {
+    format!("{KAFKA}{name}")
+}
+
+/// Whether this is a [`kafka_connection`].
+pub fn is_kafka(connection: &str) -> bool {
+    connection.starts_with(KAFKA)
+}
+
+/// What workflows, variables and restrictions call a connection.
+pub fn operators_name(connection: &str) -> &str {
+    connection.strip_prefix(KAFKA).unwrap_or(connection)
+}
+
+/// What `--allow-write` calls a topic.
+pub fn topic_place(connection: &str, topic: &str) -> String {
+    format!("{TOPICS}{}/{topic}", operators_name(connection))
+}
+
 /// Whether a run's record has room for a key, or a `partition_by`, with these columns.
 pub fn has_room_for_key(columns: &[&str]) -> bool {
     serde_json::to_vec(columns).is_ok_and(|json| json.len() <= crate::bounds::MAX_KEY_BYTES)
@@ -54,7 +78,8 @@ pub fn has_room_for_key(columns: &[&str]) -> bool {
 
 /// The environment variable that gives a worker a connection's URL.
 pub fn variable(connection: &str) -> String {
-    format!("BATON_POSTGRES_{}", connection.to_ascii_uppercase())
+    let kind = if is_kafka(connection) { "KAFKA" } else { "POSTGRES" };
+    format!("BATON_{kind}_{}", operators_name(connection).to_ascii_uppercase())
 }
 
 /// Where a sink's rows go.
@@ -62,14 +87,14 @@ pub fn variable(connection: &str) -> String {
 pub struct Destination {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database, or a [`delta_connection`].
+    /// The name by which the workers know the database, a [`kafka_connection`] or a [`delta_connection`].
     pub connection: String,
-    /// `table` or `schema.table`, or the path of a Delta table.
+    /// `table` or `schema.table`, a topic, or the path of a Delta table.
     pub table: String,
-    /// The columns by which a row replaces another. Without any, rows are appended.
+    /// The columns by which a row replaces another, or that make a message's key.
     #[serde(default)]
     pub key: Vec<String>,
-    /// With a key: the run's rows give way to those of runs with a higher rank, which were submitted later.
+    /// With a key in PostgreSQL: the run's rows give way to those of runs with a higher rank, which were submitted later.
     #[serde(default)]
     pub rank: u64,
     /// The columns by which a Delta table is partitioned.
@@ -82,11 +107,11 @@ pub struct Destination {
 pub struct Delivery {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database, or a [`delta_connection`].
+    /// The name by which the workers know the database, a [`kafka_connection`] or a [`delta_connection`].
     pub connection: String,
-    /// `table` or `schema.table`, or the path of a Delta table.
+    /// `table` or `schema.table`, a topic, or the path of a Delta table.
     pub table: String,
-    /// The columns by which a row replaces another. Without any, rows are appended.
+    /// The columns by which a row replaces another, or that make a message's key.
     #[serde(default)]
     pub key: Vec<String>,
     /// See [`Destination::rank`]. Only the sink writer needs it.
@@ -163,6 +188,8 @@ pub enum Wanted {
     Rows(usize, SinkBatch),
     /// Its progress, where that is in a place of its own.
     Progress,
+    /// A trial of writing where its rows go.
+    Writing,
 }
 
 impl Destination {

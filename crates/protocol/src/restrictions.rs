@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::real_places::covers;
+use crate::{delivery::TOPICS, real_places::covers};
 
 /// Something that only some groups may use.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,9 +70,12 @@ impl Restrictions {
         }
     }
 
-    /// Those in force that whoever reads at `place` must meet.
+    /// Those in force that whoever reads at `place` must meet. For a topic they are those of its connection.
     pub fn at<'a>(&'a self, place: &'a str) -> impl Iterator<Item = &'a Restriction> {
-        self.data.iter().filter(move |it| it.is_in_force() && it.holds(Path::new(place)))
+        let connection = place.strip_prefix(TOPICS).and_then(|rest| rest.split('/').next());
+        let on_connection = self.connections.iter().filter(move |it| Some(&*it.name) == connection);
+        let on_data = self.data.iter().filter(move |it| connection.is_none() && it.holds(Path::new(place)));
+        on_connection.chain(on_data).filter(|it| it.is_in_force())
     }
 
     /// Whether only those who meet `other` may read at `place`.

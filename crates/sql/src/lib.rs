@@ -22,7 +22,7 @@ mod unique;
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{
-    delivery::{Destination, delta_connection},
+    delivery::{Destination, delta_connection, kafka_connection},
     params::Params,
     view::Diagnostic,
 };
@@ -232,6 +232,14 @@ impl Workflow {
                 let table = to.path(&self.sections.params).expect("the path has been checked");
                 let (connection, partition_by) = (delta_connection(delta_tables), names(&to.partition_by));
                 return Some((Destination { connection, table, partition_by, ..blank }, to.path.line, to.path.column));
+            }
+            if let Some(to) = &section.kafka {
+                let (connection, table) = (kafka_connection(&to.connection.value), to.topic.value.to_string());
+                return Some((
+                    Destination { connection, table, key: names(&to.key), ..blank },
+                    to.connection.line,
+                    to.connection.column,
+                ));
             }
             let to = section.destination.as_ref()?;
             let [connection, table] = [&to.connection, &to.table].map(|it| it.value.to_string());

@@ -6,7 +6,7 @@ use baton_protocol::review::Rows;
 use serde_json::value::RawValue;
 
 use super::MAX_EXCERPT_BYTES;
-use crate::state_json::rows_json;
+use baton_types::rows_json;
 
 /// The rows of these batches from `offset` on: `limit` of them, or as many as it takes to fill [`MAX_EXCERPT_BYTES`].
 /// The batches are read one at a time, and only as far as needed.

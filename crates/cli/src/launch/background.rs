@@ -169,7 +169,7 @@ impl Background {
 
     /// Takes in what workflows may read and write. A running worker would not hear of a change.
     fn apply_data_roots(&mut self, options: &UpOptions) -> Result<()> {
-        if let baton_delivery::Writable::Below(roots) = options.data.writable(&[&self.root])? {
+        if let Some(roots) = options.data.writable(options.secure, &[&self.root])?.roots {
             if self.has_live_workers() && roots.names() != self.file.allow_write {
                 bail!(
                     "the running workers write below other roots; run `baton down` first, or leave out --allow-write"

@@ -9,7 +9,7 @@ mod terminal;
 mod why;
 
 use baton_protocol::{
-    delivery::Delivery,
+    delivery::{Delivery, is_delta, is_kafka, operators_name},
     view::{Phase, RunStatus},
 };
 pub use diagnostics::diagnostics;
@@ -60,8 +60,9 @@ pub fn saved_of(saved: u64, limit: Option<u64>) -> String {
 /// Such as `queue is in the table reviews on claims_db up to version 7; waiting: the database does not answer`.
 pub fn delivery(delivery: &Delivery) -> String {
     let Delivery { sink, connection, table, version, reason, rows_not_taken, values_adjusted, .. } = delivery;
-    let (place, limits) = match baton_protocol::delivery::is_delta(connection) {
+    let (place, limits) = match is_delta(connection) {
         true => (format!("the Delta table {table}"), "Delta holds no nanoseconds"),
+        false if is_kafka(connection) => (format!("the topic {table} on {}", operators_name(connection)), ""),
         false => (format!("the table {table} on {connection}"), "PostgreSQL holds no nanoseconds and no U+0000"),
     };
     let adjusted = values_adjusted.filter(|&values| values > 0).map(|values| count(values, "value"));

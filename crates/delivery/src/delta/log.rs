@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{Lake, place::Place};
+use super::{Lake, audit::Audit, place::Place};
 use crate::sink::{Result, RetryableFailure};
 
 /// A caller waits no longer for a log. The reading goes on, for the next.
@@ -47,6 +47,9 @@ pub struct Log {
     pub turn: Mutex<()>,
     /// Set once the store has been seen to keep a file that exists.
     pub probed: OnceCell<()>,
+    /// Whether this worker's last transaction has been committed.
+    pub has_committed: AtomicBool,
+    pub audit: Audit,
 }
 
 /// A table, as it has been read.
@@ -76,8 +79,8 @@ struct Transaction {
 
 impl Log {
     pub fn new(path: &str) -> Self {
-        let (known, is_failing, checkpointed, turn, probed) = Default::default();
-        Self { path: path.into(), known, is_failing, checkpointed, turn, probed }
+        let (known, is_failing, checkpointed, turn, probed, has_committed, audit) = Default::default();
+        Self { path: path.into(), known, is_failing, checkpointed, turn, probed, has_committed, audit }
     }
 
     /// The table as of a moment `after` this one.

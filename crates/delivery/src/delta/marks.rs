@@ -38,7 +38,7 @@ impl Marks {
     pub fn committed(&self, head: &DeltaHead, id: &str, table: &str) -> Committed {
         let (version, counts) = (self.version(head), [(Progress::adjusted_in(table), self.adjusted(head))].into());
         let progress = Progress { version: version.unwrap_or(0), counts };
-        Committed { id: version.map(|_| id.into()), progress, receipt: self.receipt(head), failure: None }
+        Committed { id: version.map(|_| id.into()), progress, receipt: self.receipt(head), ..Committed::default() }
     }
 
     pub fn set_version(&self, version: Version) -> Value {
@@ -89,5 +89,6 @@ pub fn advice(run: &Run, doubt: Doubt) -> String {
              with the appId `{id}` and the version {kept}"
         ),
         Doubt::Incomparable => format!("commit a transaction with the appId `{id} last` and the version -1"),
+        Doubt::Unranked(_) => unreachable!("no row replaces another"),
     }
 }

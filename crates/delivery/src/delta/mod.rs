@@ -2,8 +2,10 @@
 //!
 //! Rows go to Parquet `files` with new names, which the workers that hold them write side by side (`staging`). No reader sees those
 //! until a commit names them. That also has the run's progress (`marks`), and is made only if no other has come since the progress was
-//! read (`session`). So a deposed writer leaves at most some files for a vacuum.
+//! read (`session`). So a deposed writer leaves at most some files for a vacuum. If one of those takes a file that a commit names, the
+//! `audit` writes it again.
 
+mod audit;
 mod columns;
 mod constant;
 mod files;
@@ -30,8 +32,11 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub use self::{files::DELTA_FILES_TASK, place::Writable, session::Tables};
-use crate::sink::{Kind, Result, RetryableFailure};
+pub use self::{files::DELTA_FILES_TASK, session::Tables};
+use crate::{
+    Writable,
+    sink::{Kind, Result, RetryableFailure},
+};
 
 /// Its pieces serve only to compare rows, so each is just their digest.
 pub const KIND: Kind = Kind {
@@ -40,6 +45,7 @@ pub const KIND: Kind = Kind {
         Ok(())
     },
     digest: |piece| u64::from_le_bytes(piece.try_into().expect("a piece is a digest")),
+    shared_bytes: Some(1 << 30),
     commit_interval: Some(Duration::from_secs(1)),
     advice: marks::advice,
 };
@@ -67,9 +73,9 @@ struct Target {
 }
 
 impl Lake {
-    pub fn new(worker: Worker, writable: Writable) -> Arc<Self> {
+    pub fn new(worker: Worker, writable: Arc<Writable>) -> Arc<Self> {
         let turns = Semaphore::new(staging::jobs_at_once(worker.member().threads, worker.member().table_bytes));
-        Arc::new(Self { worker, writable: writable.into(), clients: Mutex::default(), logs: Mutex::default(), turns })
+        Arc::new(Self { worker, writable, clients: Mutex::default(), logs: Mutex::default(), turns })
     }
 
     async fn target(&self, id: &str, uid: &str, connection: &str) -> Result<Target> {

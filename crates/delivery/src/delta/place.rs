@@ -2,13 +2,14 @@
 
 use std::{fs, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
 
-use baton_connectors::AllowedRoots;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::{Error, ObjectStore, PutMode, local::LocalFileSystem, path::Path};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, local::LocalFileSystem, path::Path};
 use tokio::{task::spawn_blocking, time::timeout};
 
-use super::Lake;
+use baton_protocol::delivery::Wanted;
+
+use super::{Lake, log::in_time};
 use crate::sink::{Result, RetryableFailure};
 
 const LOG: &str = "_delta_log";
@@ -17,16 +18,6 @@ const PROBE: &str = "_baton_probe";
 const LOOKUP_TIME: Duration = Duration::from_secs(10);
 /// A workflow chooses the bucket, so the clients that are kept have a bound.
 const MAX_BUCKETS: usize = 64;
-
-/// Where runs may write tables.
-pub enum Writable {
-    /// Below the roots that the operator has named.
-    Below(AllowedRoots),
-    /// Anywhere, as long as all the workers are on one host.
-    OnOneHost,
-    /// Nowhere.
-    Nowhere,
-}
 
 /// A table's folder, which need not exist.
 #[derive(Clone)]
@@ -41,11 +32,7 @@ impl Lake {
     /// [`Place::name`], unless the worker may not write there.
     pub async fn locate(&self, path: &str) -> Result<String, String> {
         let refusal = format!("{path} is not below a root at which runs may write");
-        let is_allowed = match &*self.writable {
-            Writable::Below(roots) => roots.has_root(path),
-            Writable::OnOneHost => self.worker.is_on_one_host(),
-            Writable::Nowhere => false,
-        };
+        let is_allowed = self.writable.allows_table(path, self.worker.is_on_one_host());
         if !is_allowed || path.starts_with("s3://") {
             return if is_allowed { Ok(path.into()) } else { Err(refusal) };
         }
@@ -54,8 +41,7 @@ impl Lake {
             let real =
                 |path| without_links(path).map_err(|error| format!("{} cannot be used: {error}", named.display()));
             let (table, log) = (real(named.clone())?, real(named.join(LOG))?);
-            let is_inside =
-                log == table.join(LOG) && !matches!(&*writable, Writable::Below(roots) if !roots.holds(&table));
+            let is_inside = log == table.join(LOG) && writable.roots.as_ref().is_none_or(|roots| roots.holds(&table));
             table.into_os_string().into_string().ok().filter(|_| is_inside).ok_or(refusal)
         };
         let found = timeout(LOOKUP_TIME, spawn_blocking(look)).await.map_err(|_| format!("{path} does not answer"))?;
@@ -119,6 +105,17 @@ impl Place {
             return Err(RetryableFailure::Other(
                 "the store ignores If-None-Match, so commits could replace each other".into(),
             ));
+        }
+        Ok(())
+    }
+
+    /// Fails unless this worker can write both files and commits. Another that can then takes over.
+    pub async fn try_writing(&self) -> Result<()> {
+        let name = format!("{PROBE}_writing");
+        for file in [self.file(&name), self.in_log(&name)] {
+            let written = in_time(self.store.put(&file, "trial".into())).await;
+            written.map_err(|failure| RetryableFailure::Unread(failure.to_string(), Wanted::Writing))?;
+            _ = in_time(self.store.delete(&file)).await;
         }
         Ok(())
     }

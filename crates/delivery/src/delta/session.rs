@@ -2,14 +2,17 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use baton_connectors::DeltaHead;
-use baton_protocol::{Version, delivery::Delivery};
+use baton_protocol::{
+    Version,
+    delivery::{Delivery, Wanted},
+};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
@@ -17,7 +20,9 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Lake, Target, columns,
+    Lake, Target,
+    audit::{RECIPE, Recipe},
+    columns,
     log::{self, Log, State, in_time},
     marks::Marks,
     now_ms,
@@ -123,11 +128,18 @@ impl TableSession {
     async fn check(&self, run: &Run, target: &Target, from: Option<Version>) -> Result<Checked> {
         let state = self.state(run).await?;
         self.tables.lake.worker.may_write(&run.id, &run.uid, &state.place.name).await?;
-        if state.head.as_ref().and_then(|head| marks(run).version(head)) != from {
+        if let Some(damage) = self.log(run).audit.damage(&run.uid, &run.connection) {
+            return Err(RetryableFailure::Other(damage.reason));
+        } else if state.head.as_ref().and_then(|head| marks(run).version(head)) != from {
             return Err(RetryableFailure::Fenced);
         }
         let required = state.head.as_ref().map(|head| columns::check(head, target)).transpose();
         Ok(Checked { required: required.map_err(RetryableFailure::Other)?.unwrap_or_default(), state })
+    }
+
+    /// Comes before each transaction. A worker that cannot commit so writes no files, and gives way to one that can.
+    async fn try_after_failure(&self, run: &Run, place: &Place) -> Result<()> {
+        if self.log(run).has_committed.swap(false, Relaxed) { Ok(()) } else { place.try_writing().await }
     }
 
     /// Moves the progress in the table's next commit, with the files that are staged and the `receipt` for those.
@@ -148,7 +160,11 @@ impl TableSession {
             } else if head.is_none() {
                 place.require_free().await?;
             }
-            log.probed.get_or_try_init(|| place.require_put_if_absent()).await?;
+            let probing = log.probed.get_or_try_init(|| place.require_put_if_absent()).await;
+            probing.map_err(|failure| RetryableFailure::Unread(failure.to_string(), Wanted::Writing))?;
+            if from.is_none() && attempt == 0 {
+                self.try_after_failure(run, place).await?;
+            }
             if seen_at.is_none_or(|at| at.elapsed() > SEEN_LATELY) {
                 require_files(place, &staged).await?;
                 seen_at = Some(Instant::now());
@@ -163,6 +179,7 @@ impl TableSession {
             unnamed.iter().for_each(Unnamed::keep);
             if place.put_new(&place.commit(version), String::from_iter(lines).into()).await? {
                 self.forget();
+                log.has_committed.store(true, Relaxed);
                 drop(turn);
                 // This reading also shows the commit to older sessions.
                 if let Err(failure) = async { log.add_checkpoint(&*self.state(run).await?).await }.await {
@@ -181,16 +198,25 @@ impl Session for TableSession {
     async fn progress(&self, connection: &str, uids: &[&str]) -> Result<BTreeMap<String, Committed>> {
         let (runs, after) = (self.tables.find(connection, uids).await?, *self.fresh_from.lock());
         let logs = BTreeMap::from_iter(runs.iter().map(|(_, run)| (&run.path, &run.log)));
-        let read = logs
-            .into_iter()
-            .map(|(path, log)| log.read(&self.tables.lake, after).map(move |state| (path, state)).boxed());
+        let lake = &self.tables.lake;
+        let read = logs.into_iter().map(|(path, log)| {
+            let reading = async move {
+                let state = log.read(lake, after).await?;
+                log.audit(lake, after).await;
+                Ok::<_, RetryableFailure>(state)
+            };
+            reading.map(move |state| (path, state)).boxed()
+        });
         let states: BTreeMap<_, _> =
             stream::iter(Vec::from_iter(read)).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
         let committed = |(uid, run): &(String, OfRun)| {
-            let found = match &states[&run.path] {
+            let mut found = match &states[&run.path] {
                 Ok(state) => Marks::new(uid, connection).committed(state.head.as_ref()?, &run.id, &run.path),
                 Err(failure) => Committed { failure: Some(failure.to_string()), ..Committed::default() },
             };
+            if let Some(damage) = run.log.audit.damage(uid, connection) {
+                found.progress.version = found.progress.version.min(damage.after);
+            }
             Some((uid.clone(), found))
         };
         Ok(runs.iter().filter_map(committed).collect())
@@ -204,7 +230,14 @@ impl Session for TableSession {
     }
 
     async fn begin(&self, change: &Change<'_>, _: &[(&Delivery, SchemaRef)]) -> Result<()> {
-        self.check(change.run, &self.target(change.run).await?, Some(change.from)).await.map(drop)
+        let checked = self.check(change.run, &self.target(change.run).await?, Some(change.from)).await?;
+        self.try_after_failure(change.run, &checked.state.place).await
+    }
+
+    async fn try_writing(&self, run: &Run) -> Result<()> {
+        let place = &self.state(run).await?.place;
+        place.require_put_if_absent().await?;
+        place.try_writing().await
     }
 
     async fn stage(&self, source: &PageRows<'_>, batches: &[Rows<'_>]) -> Result<Vec<u64>> {
@@ -286,13 +319,15 @@ fn actions(
         (None, _) => actions.extend(columns::creation(target)),
         (Some(_), None) => {}
         (Some(head), Some(new)) => {
-            let before = marks.receipt(head).filter(|before| before.last == new.after);
-            let (after, digest) =
-                before.map_or((new.after, new.digest), |before| (before.after, before.digest ^ new.digest));
-            let sum = Receipt { after, digest, ..new.clone() };
+            let sum = new.added_to(marks.receipt(head).as_ref());
             let adjusted = marks.adjusted(head) + staged.iter().map(|job| job.written.adjusted).sum::<u64>();
             actions.extend(marks.set_receipt(&sum, adjusted, head.version + 1));
             actions[0]["commitInfo"][marks.name()] = json!(sum);
+            if !staged.is_empty() {
+                let (id, uid, connection) = (run.id.clone(), run.uid.clone(), run.connection.clone());
+                let jobs = staged.iter().map(Staged::recipe).collect();
+                actions[0]["commitInfo"][RECIPE] = json!(Recipe { id, uid, connection, after: new.after, jobs });
+            }
         }
     }
     let files = staged.iter().flat_map(|job| job.names.iter().zip(&job.written.files));

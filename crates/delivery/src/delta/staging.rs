@@ -18,12 +18,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Lake, Target,
+    audit::{JobRecipe, Named, Recipe},
     files::{DELTA_FILES_TASK, Request, Written},
     log::in_time,
     place::Place,
     unnamed::Unnamed,
 };
 use crate::{
+    hindrances::page_from,
     sandboxed::blocking,
     sink::{Result, RetryableFailure, Rows},
     transaction::PageRows,
@@ -44,6 +46,15 @@ pub struct Staged {
     /// The name and size of each of the [`Written::files`].
     pub names: Vec<(String, u64)>,
     pub written: Written,
+    /// See [`JobRecipe::batches`].
+    batches: Vec<(Version, u64)>,
+}
+
+impl Staged {
+    pub fn recipe(&self) -> JobRecipe {
+        let digest = self.written.digests.iter().fold(0, |all: u64, one| all.rotate_left(1) ^ one);
+        JobRecipe { batches: self.batches.clone(), digest, files: self.names.len() }
+    }
 }
 
 /// A job for another worker. That finds the table and the right to write there by itself.
@@ -145,6 +156,51 @@ impl Lake {
         Ok(codec::encode(&staged.map_err(RetryableFailure::Other)??))
     }
 
+    /// Does a job of an earlier commit again, and puts its files in the place of those that are `missing`, if they are the same.
+    pub(super) async fn rewrite(
+        &self,
+        place: &Place,
+        recipe: &Recipe,
+        job: &JobRecipe,
+        missing: &[&Named],
+    ) -> Result<()> {
+        let (Recipe { id, uid, connection, .. }, worker) = (recipe, &self.worker);
+        let differs = || RetryableFailure::Other("the run no longer gives the same file".into());
+        let (target, mut saved) = (self.target(id, uid, connection).await?, BTreeMap::new());
+        // Whoever can write the log can write a recipe.
+        if self.place(&target.destination.table).await?.name != place.name {
+            return Err(differs());
+        }
+        worker.may_write(id, uid, &place.name).await?;
+        if !worker.may_deliver(id, uid).await? {
+            return Err(RetryableFailure::Other("the run may no longer deliver".into()));
+        }
+        let mut batches = Vec::new();
+        for &(version, offset) in &job.batches {
+            if !saved.contains_key(&version) {
+                let page = worker.read(id, page_from(version)).await?;
+                saved = BTreeMap::from_iter(page.versions.into_iter().map(|it| (it.version, it)));
+            }
+            let of_sink = saved.get(&version).and_then(|saved| saved.sinks.get(target.position));
+            let batch = of_sink.and_then(|all| all.iter().find(|batch| batch.offset == offset && batch.rows > 0));
+            batches.push((version, batch.ok_or_else(differs)?.clone()));
+        }
+        let order = Order { id: id.clone(), uid: uid.clone(), connection: connection.clone(), witness: 0, batches };
+        let (batches, position) = (&order.batches, target.position);
+        let read = |at: usize| async move { Ok(worker.sink_rows(id, uid, position, &batches[at].1).await?) }.boxed();
+        let (staged, unnamed) = (self.write_files(&order, &target, place, &read).await?, Unnamed::new(place));
+        staged.names.iter().for_each(|(name, _)| unnamed.add(name));
+        for file in missing {
+            let mut written = staged.names.iter().zip(&staged.written.files);
+            let same =
+                written.find(|((_, bytes), it)| *bytes == file.size && file.stats.as_ref() == Some(&it.statistics));
+            let ((name, _), _) = same.filter(|_| staged.recipe().digest == job.digest).ok_or_else(differs)?;
+            let contents = in_time(async { place.store.get(&place.file(name)).await?.bytes().await }).await?;
+            place.put_new(&place.file(&file.path), contents).await?;
+        }
+        Ok(())
+    }
+
     /// `read` gives the rows of the order's batch at a position.
     async fn write_files<'a>(
         &self,
@@ -157,12 +213,13 @@ impl Lake {
         let bytes = Vec::from_iter(order.batches.iter().map(|(_, batch)| batch.stored_bytes()));
         let is_small = order.batches.iter().all(|(_, batch)| batch.file().is_none());
         let _turn = if is_small { None } else { Some(self.turns.acquire().await) };
+        let batches = Vec::from_iter(order.batches.iter().map(|(version, batch)| (*version, batch.offset)));
         let request = codec::encode(&Request {
             id: order.id.clone(),
             uid: order.uid.clone(),
             columns: target.columns.clone(),
             partition_by: target.destination.partition_by.clone(),
-            batches: order.batches.iter().map(|(version, batch)| (*version, batch.offset)).collect(),
+            batches: batches.clone(),
         });
         let memory_bytes = MEMORY_BYTES + 8 * bytes.into_iter().max().unwrap_or(0) as usize;
         let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
@@ -187,7 +244,7 @@ impl Lake {
                         codec::decode(&Bytes::from(reply.bytes)).expect("this same program has encoded it");
                     let written = written.map_err(RetryableFailure::Other)?;
                     unnamed.keep();
-                    return Ok(Staged { names, written });
+                    return Ok(Staged { names, written, batches });
                 }
             };
             (job, event) = blocking(move || job.answer(&answer).and_then(|()| next(job))).await?;

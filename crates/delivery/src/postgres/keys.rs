@@ -2,23 +2,27 @@
 //!
 //! A row names its run in `_uid`, and the progress table has that run's rank. That has a row of its own there, with the
 //! rank as a negative `version`, which is committed with the run's first rows. A row of any other origin counts as older.
+//! From its submission on, the run also has a row for each of its tables there, by which other clusters know of it.
 //!
 //! Runs take turns at a table. So each knows of all the later ones whose rows it can meet, and no two deadlock.
 
 use arrow::datatypes::Schema;
 use baton_protocol::delivery::{ADDED_COLUMNS, Delivery, PROGRESS_TABLE};
+use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
 use super::{
     errors::promptly,
-    session::{PostgresSession, quote, table_name},
+    session::{DURABLE, LOCK_TIMEOUT, PostgresSession, quote, rows_of, table_name},
 };
-use crate::sink::{Result, RetryableFailure, Run};
+use crate::sink::{RankEntry, Result, RetryableFailure, Run};
 
 pub const ALIKE_KEYS: &str =
     "two keys of one version are equal in the table, by its types, its collation or its rounding";
 
 /// What comes before the run's uid in the row with its rank.
 const SUBMITTED: &str = "submitted ";
+/// How the uid of a [`RankEntry`] begins. Its `connection` is the table, and its `run` the cluster.
+const ENTERED: &str = "rank ";
 /// Settings of the transaction, in which a statement counts the rows that it leaves alone. `RETURNING` has none of those.
 const OUTDATED: &str = "baton.outdated";
 const ALIKE: &str = "baton.alike";
@@ -54,9 +58,52 @@ pub async fn end_idle_turns(session: &PostgresSession, run: &Run) -> Result<()> 
     promptly(session.client.batch_execute(&abort)).await
 }
 
-pub async fn highest_rank(session: &PostgresSession) -> Result<u64> {
-    let lowest = format!("SELECT coalesce(min(version), 0) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%'");
-    Ok(promptly(session.client.query_typed_one(&lowest, &[])).await?.try_get::<_, i64>(0)?.unsigned_abs())
+/// See [`Session::ranks`](crate::sink::Session::ranks).
+pub async fn ranks(session: &PostgresSession, tables: &[&str]) -> Result<(u64, Vec<RankEntry>)> {
+    // One statement, so that the highest is above all that are counted.
+    let script = format!(
+        "{LOCK_TIMEOUT}; SELECT connection, run, -version FROM {PROGRESS_TABLE} WHERE {} UNION ALL \
+         SELECT '', '', coalesce(-min(version), 0) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%' OR uid LIKE '{ENTERED}%'",
+        entries_for(tables)
+    );
+    let entry = |row: SimpleQueryRow| {
+        Some(RankEntry { table: row.get(0)?.into(), cluster: row.get(1)?.into(), rank: row.get(2)?.parse().ok()? })
+    };
+    let mut entries = Vec::from_iter(rows_of(promptly(session.client.simple_query(&script)).await?).filter_map(entry));
+    let highest = entries.iter().map(|entry| entry.rank).max().unwrap_or(0);
+    entries.retain(|entry| !entry.table.is_empty());
+    Ok((highest, entries))
+}
+
+/// It is one message, so that a worker that freezes cannot be holding its lock.
+pub async fn enter(
+    session: &PostgresSession,
+    tables: &[&str],
+    (cluster, rank): (&str, u64),
+    foreign: usize,
+) -> Result<bool> {
+    let (entries, names) = (entries_for(tables), tables.join("', '"));
+    let script = format!(
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; {LOCK_TIMEOUT}; {DURABLE}; SELECT pg_advisory_xact_lock(hashtext('baton')); \
+         INSERT INTO {PROGRESS_TABLE} (uid, connection, run, version) \
+         SELECT '{ENTERED}{rank} {cluster}', it, '{cluster}', -{rank} FROM unnest(ARRAY['{names}']) it \
+         WHERE (SELECT count(*) FROM {PROGRESS_TABLE} WHERE {entries} AND run <> '{cluster}') = {foreign} \
+         ON CONFLICT (uid, connection) DO UPDATE SET run = excluded.run"
+    );
+    let answers = promptly(session.client.simple_query(&script)).await?;
+    Ok(matches!(answers.last(), Some(SimpleQueryMessage::CommandComplete(1..))))
+}
+
+pub async fn has_rank(session: &PostgresSession, Run { uid, connection, .. }: &Run) -> Result<bool> {
+    let script = format!(
+        "{LOCK_TIMEOUT}; SELECT 1 FROM {PROGRESS_TABLE} WHERE uid = '{SUBMITTED}{uid}' AND connection = '{connection}'"
+    );
+    Ok(rows_of(promptly(session.client.simple_query(&script)).await?).next().is_some())
+}
+
+/// No table's name can hold a quote.
+fn entries_for(tables: &[&str]) -> String {
+    format!("uid LIKE '{ENTERED}%' AND connection IN ('{}')", tables.join("', '"))
 }
 
 fn keyed_tables(run: &Run) -> String {
@@ -65,10 +112,11 @@ fn keyed_tables(run: &Run) -> String {
 
 /// What follows an `INSERT` into the sink's table, which is called `present` there. It is for a run that has its turn.
 pub async fn on_conflict(session: &PostgresSession, run: &Run, sink: &Delivery, schema: &Schema) -> Result<String> {
-    let (uid, rank) = (&run.uid, sink.rank);
+    let Run { uid, connection, .. } = run;
     let later = format!(
         "SELECT quote_literal(substr(uid, length('{SUBMITTED}') + 1)) FROM {PROGRESS_TABLE} WHERE uid LIKE '{SUBMITTED}%' \
-         AND (version, uid::text COLLATE \"C\") < (-{rank}, '{SUBMITTED}{uid}')"
+         AND uid <> '{SUBMITTED}{uid}' AND (version, uid::text COLLATE \"C\") < \
+         ((SELECT version FROM {PROGRESS_TABLE} WHERE uid = '{SUBMITTED}{uid}' AND connection = '{connection}'), '{SUBMITTED}{uid}')"
     );
     let later = promptly(session.client.query_typed(&later, &[])).await?;
     let later =

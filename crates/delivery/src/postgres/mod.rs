@@ -38,7 +38,8 @@ use crate::sink::{Doubt, Kind, Result, RetryableFailure, Run, Session, Sink};
 
 const USAGE: &str = "postgres://USER:PASSWORD@HOST:PORT/DATABASE, with odd characters as %XX";
 
-pub const KIND: Kind = Kind { digest: receipts::digest, encode: rows::encode, commit_interval: None, advice };
+pub const KIND: Kind =
+    Kind { digest: receipts::digest, encode: rows::encode, shared_bytes: None, commit_interval: None, advice };
 
 /// Reads a URL, and connects to nothing. An error does not quote the URL, which may hold a password.
 /// For a cluster that `is_secured`, the server must prove who it is, unless the URL says otherwise.
@@ -65,6 +66,11 @@ fn advice(Run { id, uid, connection, .. }: &Run, doubt: Doubt) -> String {
              that uid's version in baton_progress to {kept}"
         ),
         Doubt::Incomparable => format!("remove only the row 'receipt {uid}' from baton_progress"),
+        Doubt::Unranked(rank) => format!(
+            "the database has missed this run's submission, so nothing tells whether another cluster's run for its table came before or \
+             after. If this is the later, put this row into baton_progress: ('submitted {uid}', '{connection}', '', -{rank}). \
+             Otherwise run `baton delete --force RUN`"
+        ),
     }
 }
 

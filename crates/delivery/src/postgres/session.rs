@@ -30,19 +30,19 @@ use super::{
 };
 use crate::{
     sandboxed::Encoded,
-    sink::{Change, Committed, Receipt, Result, RetryableFailure, Rows, Run, Session, Traces},
+    sink::{Change, Committed, RankEntry, Receipt, Result, RetryableFailure, Rows, Run, Session, Traces},
     transaction::PageRows,
 };
 
 /// Shorter than the timeout for a statement, so that a lock is told from silence. Every statement that can
 /// wait for a lock needs it: the server does not notice that the client of a waiting session has gone.
-const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
+pub const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '2s'";
 /// Whatever the database's own settings are, a NULL in an array must be read as one, and a time's text must read back
 /// as that time. Other styles name a zone by letters that several zones share.
 const TEXT_FORMS: &str = "SET LOCAL array_nulls = on; SET LOCAL DateStyle = ISO";
 /// A run may be deleted as soon as its commit can be seen, so that must be on the disk by then. A stricter setting stays,
 /// and is set too, or a reload of the server's settings could lower it before the commit.
-const DURABLE: &str = "SELECT set_config('synchronous_commit', \
+pub const DURABLE: &str = "SELECT set_config('synchronous_commit', \
                        coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'local'), true)";
 /// The table, one of its partitions, or a table behind the view, if a crash would empty it.
 const UNLOGGED_PART: &str = "\
@@ -300,8 +300,17 @@ impl Session for PostgresSession {
         keys::end_idle_turns(self, run).await
     }
 
-    async fn highest_rank(&self) -> Result<u64> {
-        keys::highest_rank(self).await
+    async fn ranks(&self, tables: &[&str]) -> Result<(u64, Vec<RankEntry>)> {
+        self.prepare(&[]).await?;
+        keys::ranks(self, tables).await
+    }
+
+    async fn enter_rank(&self, tables: &[&str], rank: (&str, u64), foreign: usize) -> Result<bool> {
+        keys::enter(self, tables, rank, foreign).await
+    }
+
+    async fn has_delivered_with_rank(&self, run: &Run) -> Result<bool> {
+        keys::has_rank(self, run).await
     }
 }
 
@@ -319,7 +328,7 @@ fn is_passing(state: &SqlState) -> bool {
     ["08", "40", "55P03", "57P"].iter().any(|class| state.code().starts_with(class))
 }
 
-fn rows_of(answers: Vec<SimpleQueryMessage>) -> impl Iterator<Item = SimpleQueryRow> {
+pub fn rows_of(answers: Vec<SimpleQueryMessage>) -> impl Iterator<Item = SimpleQueryRow> {
     answers.into_iter().filter_map(|answer| if let SimpleQueryMessage::Row(row) = answer { Some(row) } else { None })
 }
 

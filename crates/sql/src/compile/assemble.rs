@@ -147,6 +147,10 @@ impl Compiler<'_> {
             .map_err(|sql_error| self.report(from, &origin, [sql_error]))
             .ok()?;
         self.diagnostics.extend(sink.destination.as_ref().and_then(|destination| destination.check_columns(&schema)));
+        if let Some(to) = &sink.kafka {
+            tables::positions(&to.key, &from.value, &schema, &mut self.diagnostics);
+            self.diagnostics.extend(to.check_columns(&schema));
+        }
         let (params, sinks) = (&self.sections.params, &self.sections.sinks);
         let earlier = &sinks[..sinks.iter().take_while(|other| other.name.value != sink.name.value).count()];
         self.diagnostics.extend(sink.delta.as_ref().and_then(|delta| delta.check(params, earlier, &schema).err()));

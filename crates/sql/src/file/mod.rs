@@ -13,6 +13,7 @@ mod question;
 mod sections;
 mod text;
 mod topic;
+mod topic_sink;
 mod yaml;
 
 pub use assembled::Assembled;

@@ -14,6 +14,7 @@ use super::{
     assembled::Inclusion,
     delta::DeltaSection,
     destination::DestinationSection,
+    topic_sink::TopicSection,
     yaml::{self, Shape, Yaml},
 };
 use crate::{InputPath, query::FunctionText, sql_error::suggest};
@@ -116,11 +117,12 @@ pub struct SinkSection {
     pub order_by: Vec<Text>,
     pub destination: Option<DestinationSection>,
     pub delta: Option<DeltaSection>,
+    pub kafka: Option<TopicSection>,
 }
 
 impl SinkSection {
     pub fn is_delivered(&self) -> bool {
-        self.destination.is_some() || self.delta.is_some()
+        self.destination.is_some() || self.delta.is_some() || self.kafka.is_some()
     }
 }
 
@@ -229,17 +231,18 @@ impl Sections {
     }
 
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {
-        let [from, order_by, postgres, delta] =
-            self.fields(Some(sink), "a sink", ["from", "order_by", "postgres", "delta"]);
-        if let Some(delta) = delta.filter(|_| postgres.is_some()) {
+        let [from, order_by, postgres, delta, kafka] =
+            self.fields(Some(sink), "a sink", ["from", "order_by", "postgres", "delta", "kafka"]);
+        if let Some(second) = [postgres, delta, kafka].into_iter().flatten().nth(1) {
             self.diagnostics
-                .push(delta.text.diagnostic("a sink has one destination", "add a sink with the same `from`"));
+                .push(second.text.diagnostic("a sink has one destination", "add a sink with the same `from`"));
         }
         let delta = delta.and_then(|delta| self.read_delta(delta));
+        let kafka = kafka.and_then(|kafka| self.read_topic_sink(kafka));
         let destination = postgres.and_then(|postgres| self.read_destination(name, postgres));
         let order_by = order_by.map(|columns| self.column_names(columns)).unwrap_or_default();
         if let Some(from) = self.required(name, "from", from).and_then(|from| self.scalar(from, "a table's name")) {
-            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination, delta });
+            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination, delta, kafka });
         }
     }
 

@@ -10,6 +10,7 @@ use super::{
     yaml::{Shape, Yaml},
 };
 
+pub(super) const TOPIC_RULE: &str = "a topic's name is 1 to 249 letters, digits, `.`, `_` and `-`";
 const DEFAULT_GRACE_MS: i64 = 200;
 const DAY_MS: i64 = 24 * 60 * 60 * 1000;
 
@@ -23,10 +24,7 @@ impl Sections {
                 .map(|(key, value)| self.required(&owner, key, value));
         let connection =
             self.option(connection, "connection", CONNECTION_RULE, |it| is_valid_connection(it).then(|| it.into()));
-        let name = self.option(name, "topic", "a topic's name is 1 to 249 letters, digits, `.`, `_` and `-`", |name| {
-            let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
-            (is_plain && (1..=249).contains(&name.len())).then(|| name.into())
-        });
+        let name = self.option(name, "topic", TOPIC_RULE, |name| is_topic(name).then(|| name.into()));
         let from = self.read_start(from);
         let hint = "give a whole number of ms, s, m, h or d, from 10ms to 31d";
         let every_ms = self.option(every, "every", hint, |text| milliseconds(text).filter(|ms| *ms >= 10));
@@ -70,6 +68,11 @@ impl Sections {
         let name = self.table_name(&name);
         self.define_input(&name, spec, source);
     }
+}
+
+pub(super) fn is_topic(name: &str) -> bool {
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || b"._-".contains(&it));
+    is_plain && (1..=249).contains(&name.len()) && !matches!(name, "." | "..")
 }
 
 fn milliseconds(text: &str) -> Option<i64> {

@@ -4,6 +4,7 @@
 
 use std::{collections::HashMap, sync::OnceLock};
 
+use baton_protocol::delivery::is_valid_connection;
 use baton_types::Topic;
 use percent_encoding::percent_decode_str;
 use rdkafka::{
@@ -59,6 +60,31 @@ pub fn use_kafka_clusters(variables: impl Iterator<Item = (String, String)>) {
     CONNECTIONS.get_or_init(|| variables.filter(|(name, _)| name.starts_with(KAFKA_VARIABLES)).collect());
 }
 
+/// What workflows call those.
+pub fn kafka_connections() -> impl Iterator<Item = String> {
+    let names =
+        CONNECTIONS.get().into_iter().flat_map(HashMap::keys).map(|it| it[KAFKA_VARIABLES.len()..].to_lowercase());
+    names.filter(|name| is_valid_connection(name) && connection_in(&variable_of(name)).is_some())
+}
+
+pub(super) fn variable_of(connection: &str) -> String {
+    format!("{KAFKA_VARIABLES}{}", connection.to_ascii_uppercase())
+}
+
+pub(super) fn connection_in(variable: &str) -> Option<&'static str> {
+    CONNECTIONS.get()?.get(variable).map(String::as_str)
+}
+
+/// Why no client could be made with the `connection` in this variable.
+pub(super) fn bad_setting(variable: &str, connection: &str, error: KafkaError) -> String {
+    match error {
+        KafkaError::ClientConfig(_, _, key, _) if may_name(connection, &key) => {
+            format!("in {variable}, `{key}` is unknown or invalid")
+        }
+        _ => format!("in {variable}, a property is unknown, is missing or names a file that cannot be used"),
+    }
+}
+
 /// Which records a client sees.
 #[derive(PartialEq)]
 pub(super) enum Isolation {
@@ -104,9 +130,8 @@ impl Client {
     }
 
     fn with_isolation(topic: &Topic, tuning: &[(&str, &str)], isolation: Isolation) -> Result<Self> {
-        let (path, variable) =
-            (topic.to_string(), format!("{KAFKA_VARIABLES}{}", topic.connection.to_ascii_uppercase()));
-        let Some(connection) = CONNECTIONS.get().and_then(|all| all.get(&variable)) else {
+        let (path, variable) = (topic.to_string(), variable_of(&topic.connection));
+        let Some(connection) = connection_in(&variable) else {
             let advice = format!("an operator sets {variable} to its brokers, such as host:9092,other:9092");
             return Err(InputError::missing(&path, format!("needs the connection `{}`; {advice}", topic.connection)));
         };
@@ -122,15 +147,9 @@ impl Client {
             )
             .set_log_level(RDKafkaLogLevel::Info)
             .create_with_context(Listener::default());
-        let handle = consumer.and_then(|consumer| Handle::new(consumer, &topic.name)).map_err(|error| {
-            let cause = match error {
-                KafkaError::ClientConfig(_, _, key, _) if may_name(connection, &key) => {
-                    format!("`{key}` is unknown or invalid")
-                }
-                _ => "a property is unknown, is missing or names a file that cannot be used".into(),
-            };
-            InputError::denied(&path, format!("in {variable}, {cause}"))
-        })?;
+        let handle = consumer
+            .and_then(|consumer| Handle::new(consumer, &topic.name))
+            .map_err(|error| InputError::denied(&path, bad_setting(&variable, connection, error)))?;
         let client = Self { handle, path, name: topic.name.clone(), variable, canvass: Canvass::default() };
         client.describe().map(|_| client)
     }
@@ -242,7 +261,7 @@ fn may_name(connection: &str, key: &str) -> bool {
 }
 
 /// Those of `host:9092,other:9092?key=value&...`. The keys are librdkafka's.
-fn properties(connection: &str) -> impl Iterator<Item = (String, String)> {
+pub(super) fn properties(connection: &str) -> impl Iterator<Item = (String, String)> {
     let (brokers, query) = connection.split_once('?').unwrap_or((connection, ""));
     let pairs = query.split('&').filter(|pair| !pair.is_empty()).map(|pair| pair.split_once('=').unwrap_or(("", "")));
     // A run keeps its own offsets, and a member of a group could not read at will.

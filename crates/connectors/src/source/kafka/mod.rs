@@ -15,16 +15,19 @@
 //! | `gaps` | whether offsets without a committed record are those of transactions |
 //! | `cutter` | finding the end of each batch |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
+//! | `producer`, `group` | the clients by which `baton-delivery` writes to topics |
 
 mod canvass;
 mod connection;
 mod continuity;
 mod cutter;
 mod gaps;
+mod group;
 mod json;
 mod listener;
 mod native;
 mod pool;
+mod producer;
 mod reader;
 mod resumption;
 mod retries;
@@ -35,8 +38,10 @@ mod survey;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use self::{
-    connection::{KAFKA_VARIABLES, use_kafka_clusters},
+    connection::{KAFKA_VARIABLES, kafka_connections, use_kafka_clusters},
     cutter::{Cutter, Cutting},
+    group::GroupReader,
+    producer::{GroupOffset, Producer, ProducerError},
     reader::files_of_cut,
     resumption::resume,
     survey::PinnedTopic,

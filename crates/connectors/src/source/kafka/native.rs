@@ -25,7 +25,7 @@ use super::{connection::Client, listener::Listener, retries::is_passing, silence
 pub(super) const GLANCE: Duration = Duration::from_millis(20);
 
 /// Something that the library has made, with the function that frees it. It is never null.
-struct Owned<T>(*mut T, unsafe extern "C" fn(*mut T));
+pub(super) struct Owned<T>(pub *mut T, unsafe extern "C" fn(*mut T));
 
 // SAFETY: all of librdkafka's objects may be used and freed on any thread.
 unsafe impl<T> Send for Owned<T> {}
@@ -35,7 +35,7 @@ unsafe impl Sync for Owned<rd_kafka_topic_t> {}
 impl<T> Owned<T> {
     /// # Safety
     /// `free` must be the function for `pointer`, which no one else may free.
-    unsafe fn new(pointer: *mut T, free: unsafe extern "C" fn(*mut T)) -> Option<Self> {
+    pub unsafe fn new(pointer: *mut T, free: unsafe extern "C" fn(*mut T)) -> Option<Self> {
         if pointer.is_null() { None } else { Some(Self(pointer, free)) }
     }
 }
@@ -399,13 +399,16 @@ pub(super) fn code_of(error: KafkaError) -> Code {
     error.rdkafka_error_code().unwrap_or(Code::Fail)
 }
 
-fn check(error: rd_kafka_resp_err_t) -> Result<(), Code> {
+pub(super) fn check(error: rd_kafka_resp_err_t) -> Result<(), Code> {
     if error == rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR_NO_ERROR { Ok(()) } else { Err(error.into()) }
 }
 
 /// # Safety
 /// `owner` must be null or alive, and `items` must give an array of its own with the length.
-unsafe fn list<O, T: Copy>(items: unsafe extern "C" fn(*const O, *mut usize) -> *mut T, owner: *const O) -> Vec<T> {
+pub(super) unsafe fn list<O, T: Copy>(
+    items: unsafe extern "C" fn(*const O, *mut usize) -> *mut T,
+    owner: *const O,
+) -> Vec<T> {
     let mut count = 0;
     // SAFETY: see above.
     unsafe {

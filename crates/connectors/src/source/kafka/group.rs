@@ -1,0 +1,79 @@
+//! Reads a consumer group's offset, without joining the group.
+//!
+//! One client could ask about any group, by `ListConsumerGroupOffsets`. But the library crashes in that if a coordinator moves.
+
+use std::{
+    mem::ManuallyDrop,
+    time::{Duration, Instant},
+};
+
+use rdkafka::{
+    Offset, TopicPartitionList,
+    consumer::{BaseConsumer, Consumer},
+    error::RDKafkaErrorCode as Code,
+};
+
+use super::{
+    connection::variable_of,
+    native::{GLANCE, code_of},
+    producer::{Complaints, GroupOffset, ProducerError, client, explain},
+    retries::is_passing,
+};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Between two attempts it looks for a refused login.
+const ATTEMPT: Duration = Duration::from_secs(2);
+
+/// A client of one group. Its calls block.
+pub struct GroupReader {
+    client: ManuallyDrop<BaseConsumer<Complaints>>,
+    variable: String,
+}
+
+impl GroupReader {
+    /// It does not wait for open transactions, as only their next writer may end them.
+    pub fn new(connection: &str, group: &str) -> Result<Self, ProducerError> {
+        let variable = variable_of(connection);
+        let fixed = [("group.id", group), ("isolation.level", "read_uncommitted"), ("enable.auto.commit", "false")];
+        Ok(Self { client: ManuallyDrop::new(client(&variable, &[], &fixed)?), variable })
+    }
+
+    /// What is committed for the topic's first partition. A coordinator that has been replaced gives what it last had.
+    pub fn offset(&self, topic: &str) -> Result<Option<GroupOffset>, ProducerError> {
+        let began = Instant::now();
+        loop {
+            let mut asked = TopicPartitionList::new();
+            asked.add_partition(topic, 0);
+            let answer = self.client.committed_offsets(asked, ATTEMPT).and_then(|found| {
+                let Some(entry) = found.find_partition(topic, 0) else { return Ok(None) };
+                let Offset::Offset(offset) = entry.error().map(|()| entry.offset())? else { return Ok(None) };
+                Ok(Some(GroupOffset { offset: offset as u64, metadata: entry.metadata().into() }))
+            });
+            while self.client.poll(Duration::ZERO).is_some() {}
+            let code = match answer.map_err(code_of) {
+                Ok(found) => return Ok(found),
+                Err(Code::UnknownTopicOrPartition | Code::UnknownTopicId | Code::GroupIdNotFound) => return Ok(None),
+                Err(code) => self.client.context().first().unwrap_or(code),
+            };
+            let is_moving = matches!(
+                code,
+                Code::NotCoordinator
+                    | Code::CoordinatorNotAvailable
+                    | Code::CoordinatorLoadInProgress
+                    | Code::WaitingForCoordinator
+            );
+            if !(is_moving || is_passing(code)) || began.elapsed() > PATIENCE {
+                return Err(explain(&self.variable, code));
+            }
+            std::thread::sleep(GLANCE);
+        }
+    }
+}
+
+impl Drop for GroupReader {
+    fn drop(&mut self) {
+        // SAFETY: the field is not used again.
+        let client = unsafe { ManuallyDrop::take(&mut self.client) };
+        _ = std::thread::Builder::new().name("kafka-close".into()).spawn(move || drop(client));
+    }
+}

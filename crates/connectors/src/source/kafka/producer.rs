@@ -1,0 +1,352 @@
+//! A client that writes in transactions, and keeps a mark as a consumer group's offset. All its calls block.
+
+use std::{
+    ffi::CString,
+    mem::ManuallyDrop,
+    ptr::{null, null_mut},
+    sync::{Arc, OnceLock, mpsc},
+    time::{Duration, Instant},
+};
+
+use rdkafka::{
+    ClientConfig, ClientContext, Offset, TopicPartitionList,
+    bindings::*,
+    config::{FromClientConfigAndContext, RDKafkaLogLevel},
+    consumer::ConsumerContext,
+    error::{KafkaError, RDKafkaErrorCode as Code},
+    message::DeliveryResult,
+    producer::{BaseProducer, BaseRecord, Producer as _, ProducerContext, PurgeConfig},
+};
+
+use super::{
+    connection::{bad_setting, connection_in, properties, variable_of},
+    native::{GLANCE, Owned, check, code_of, list},
+};
+
+/// For any one answer. By default the brokers take up to 11 s to replace a dead leader.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// For any message to be acknowledged. A quota holds an answer back for up to 30 s.
+const LONGEST_SILENCE: Duration = Duration::from_secs(40);
+/// The most that the library takes. It frees a request twice if that goes on after its time is up.
+const REQUEST_TIME_MS: i32 = 3_600_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A connection may override these.
+const DEFAULTS: [(&str, &str); 4] = [
+    ("client.id", "baton"),
+    ("ssl.ca.location", "probe"),
+    ("reconnect.backoff.max.ms", "500"),
+    ("retry.backoff.max.ms", "500"),
+];
+const TUNING: [(&str, &str); 8] = [
+    // A search for a coordinator that the library has given up goes on only when some connection opens or closes.
+    ("connections.max.idle.ms", "35000"),
+    // Each transaction first finds the one before unfinished.
+    ("retry.backoff.ms", "5"),
+    // The most that brokers allow by default. A dead writer's transaction is ended much sooner, by the next.
+    ("transaction.timeout.ms", "900000"),
+    // As Java's clients do, so that topics with the same keys can be joined.
+    ("partitioner", "murmur2_random"),
+    ("compression.type", "lz4"),
+    // The topic's own limit decides.
+    ("message.max.bytes", "67108864"),
+    ("queue.buffering.max.kbytes", "131072"),
+    ("queue.buffering.max.messages", "200000"),
+];
+
+/// Why a [`Producer`] or a [`GroupReader`](super::GroupReader) has failed. It quotes no secret and no message.
+#[derive(Debug)]
+pub enum ProducerError {
+    /// Another with its id has taken over, or its transaction has taken too long.
+    Fenced,
+    /// Anything else.
+    Other(String),
+}
+
+type Result<T> = std::result::Result<T, ProducerError>;
+
+/// A group's offset in the first partition of a topic.
+pub struct GroupOffset {
+    /// The number.
+    pub offset: u64,
+    /// What was committed with it. By default it may have 4,096 bytes.
+    pub metadata: String,
+}
+
+/// After an error it must be dropped, which aborts its transaction in the background.
+pub struct Producer {
+    client: ManuallyDrop<Arc<BaseProducer<Complaints>>>,
+    variable: String,
+    is_in_transaction: bool,
+}
+
+/// The first failure that the library does not, or should not, get over by itself. Its log may quote secrets, and goes no further.
+#[derive(Default)]
+pub(super) struct Complaints(OnceLock<Code>);
+
+impl Complaints {
+    pub fn first(&self) -> Option<Code> {
+        self.0.get().copied()
+    }
+}
+
+impl ConsumerContext for Complaints {}
+
+impl ClientContext for Complaints {
+    fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
+
+    fn error(&self, error: KafkaError, _: &str) {
+        if let refusal @ (Code::Authentication | Code::SSL) = code_of(error) {
+            self.0.get_or_init(|| refusal);
+        }
+    }
+}
+
+impl ProducerContext for Complaints {
+    type DeliveryOpaque = ();
+
+    fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
+        // The others are purged because of the one that has the cause.
+        let code = outcome.as_ref().err().map(|(error, _)| code_of(error.clone()));
+        if let Some(code) = code.filter(|code| !matches!(code, Code::PurgeQueue | Code::PurgeInflight)) {
+            self.0.get_or_init(|| code);
+        }
+    }
+}
+
+impl Producer {
+    /// It does nothing with its transactional `id` before [`Producer::take_over`].
+    pub fn new(connection: &str, id: &str) -> Result<Self> {
+        let fixed = [
+            ("transactional.id", id),
+            ("enable.idempotence", "true"),
+            ("acks", "all"),
+            ("delivery.report.only.error", "true"),
+        ];
+        let variable = variable_of(connection);
+        Ok(Self {
+            client: ManuallyDrop::new(Arc::new(client(&variable, &TUNING, &fixed)?)),
+            variable,
+            is_in_transaction: false,
+        })
+    }
+
+    /// Fails unless the leader of each of the topic's partitions answers. Brokers that make topics on demand make this one.
+    pub fn reach(&self, topic: &str) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let found = self.client.client().fetch_metadata(Some(topic), PATIENCE / 3).map_err(code_of);
+            let reached = found.and_then(|found| {
+                let described = found.topics().first().ok_or(Code::BadMessage)?;
+                described.error().map_or(Ok(()), check)?;
+                let mut ends = TopicPartitionList::new();
+                ends.add_partition_range(topic, 0, described.partitions().len() as i32 - 1);
+                ends.set_all_offsets(Offset::End).map_err(code_of)?;
+                // SAFETY: both are alive during the call.
+                check(unsafe { rd_kafka_offsets_for_times(self.native(), ends.ptr(), PATIENCE.as_millis() as i32 / 3) })
+            });
+            self.poll()?;
+            match reached {
+                Ok(()) => return Ok(()),
+                // One that is being made is unknown at first.
+                Err(Code::UnknownTopicOrPartition | Code::UnknownTopic) if began.elapsed() > PATIENCE / 10 => {
+                    return Err(ProducerError::Other(format!("the brokers have no topic `{topic}`; create it")));
+                }
+                Err(code) if code == Code::TopicAuthorizationFailed || began.elapsed() > PATIENCE / 2 => {
+                    return Err(self.explain(code));
+                }
+                Err(_) => std::thread::sleep(5 * GLANCE),
+            }
+        }
+    }
+
+    /// Returns once the last transaction with its id has ended, and no earlier producer with that id can commit another.
+    pub fn take_over(&self) -> Result<()> {
+        self.client.init_transactions(PATIENCE).map_err(|error| self.failure(error))
+    }
+
+    /// Begins a transaction.
+    pub fn begin(&mut self) -> Result<()> {
+        self.is_in_transaction = true;
+        self.client.begin_transaction().map_err(|error| self.failure(error))
+    }
+
+    /// Adds messages to the transaction, each a key and a value.
+    pub fn send<'a>(&self, topic: &str, messages: impl Iterator<Item = (Option<&'a [u8]>, &'a [u8])>) -> Result<()> {
+        for (key, value) in messages {
+            let mut record = BaseRecord { key, ..BaseRecord::to(topic).payload(value) };
+            while let Err((error, back)) = self.client.send(record) {
+                if error.rdkafka_error_code() != Some(Code::QueueFull) {
+                    return Err(self.failure(error));
+                }
+                self.await_queue(self.client.in_flight_count() / 8 * 7)?;
+                record = back;
+            }
+        }
+        self.check_complaints()
+    }
+
+    /// Adds the group's new offset to the transaction, once the brokers have all its messages.
+    pub fn send_offset(&self, group: &str, topic: &str, new: &GroupOffset) -> Result<()> {
+        self.await_queue(0)?;
+        let (group, mut offsets) = (c_string(group), TopicPartitionList::new());
+        let mut entry = offsets.add_partition(topic, 0);
+        entry.set_metadata(&new.metadata);
+        entry.set_offset(Offset::Offset(new.offset as i64)).map_err(|error| self.failure(error))?;
+        let (client, (answer, answers)) = (Arc::clone(&self.client), mpsc::channel());
+        // SAFETY: the call copies its arguments, and an error is its caller's.
+        let send = move || unsafe {
+            let (group, limit_ms) = (rd_kafka_consumer_group_metadata_new(group.as_ptr()), PATIENCE.as_millis() as i32);
+            let error =
+                rd_kafka_send_offsets_to_transaction(client.client().native_ptr(), offsets.ptr(), group, limit_ms);
+            rd_kafka_consumer_group_metadata_destroy(group);
+            let error = Owned::new(error, rd_kafka_error_destroy);
+            _ = answer.send(error.map_or(Ok(()), |error| check(rd_kafka_error_code(error.0))));
+        };
+        // The call does not keep to its limit while the group has no coordinator.
+        _ = std::thread::Builder::new().name("kafka-offset".into()).spawn(send);
+        answers.recv_timeout(PATIENCE).unwrap_or(Err(Code::OperationTimedOut)).map_err(|code| self.explain(code))
+    }
+
+    /// Comes after [`Producer::send_offset`]. If it fails, the transaction may be committed all the same.
+    pub fn commit(&mut self) -> Result<()> {
+        self.client.commit_transaction(PATIENCE).map_err(|error| self.failure(error))?;
+        self.is_in_transaction = false;
+        Ok(())
+    }
+
+    /// What the group has committed, by the coordinator that has just taken [`Producer::send_offset`], and so is not deposed.
+    /// It must come right after that, and seldom: the library crashes if the coordinator moves in between.
+    pub fn offset_before(&self, group: &str) -> Result<Option<GroupOffset>> {
+        let client = self.native();
+        // SAFETY: the request copies its arguments, and an event is its taker's. The client outlives the queue.
+        let answer = unsafe {
+            let queue = Owned::new(rd_kafka_queue_new(client), rd_kafka_queue_destroy).expect("a client makes queues");
+            let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_ANY);
+            let options = Owned::new(options, rd_kafka_AdminOptions_destroy).expect("any request has options");
+            rd_kafka_AdminOptions_set_request_timeout(options.0, REQUEST_TIME_MS, null_mut(), 0);
+            let mut request = rd_kafka_ListConsumerGroupOffsets_new(c_string(group).as_ptr(), null());
+            rd_kafka_ListConsumerGroupOffsets(client, &mut request, 1, options.0, queue.0);
+            rd_kafka_ListConsumerGroupOffsets_destroy(request);
+            let event = Owned::new(rd_kafka_queue_poll(queue.0, PATIENCE.as_millis() as i32), rd_kafka_event_destroy);
+            event.map_or(Err(Code::OperationTimedOut), |event| offset_in(&event))
+        };
+        answer.map_err(|code| self.explain(code))
+    }
+
+    /// Waits until at most so many messages are unacknowledged.
+    fn await_queue(&self, most: i32) -> Result<()> {
+        let mut last_change = (self.client.in_flight_count(), Instant::now());
+        while last_change.0 > most {
+            self.poll()?;
+            match self.client.in_flight_count() {
+                count if count != last_change.0 => last_change = (count, Instant::now()),
+                _ if last_change.1.elapsed() > LONGEST_SILENCE => return Err(self.explain(Code::OperationTimedOut)),
+                _ => {}
+            }
+        }
+        self.check_complaints()
+    }
+
+    fn poll(&self) -> Result<()> {
+        self.client.poll(POLL_INTERVAL);
+        self.check_complaints()
+    }
+
+    fn check_complaints(&self) -> Result<()> {
+        self.client.context().first().map_or(Ok(()), |code| Err(self.explain(code)))
+    }
+
+    fn native(&self) -> *mut rd_kafka_t {
+        self.client.client().native_ptr()
+    }
+
+    fn failure(&self, error: KafkaError) -> ProducerError {
+        self.explain(if let KafkaError::Transaction(error) = &error { error.code() } else { code_of(error) })
+    }
+
+    /// A call often fails only because something else has before.
+    fn explain(&self, code: Code) -> ProducerError {
+        self.client.poll(GLANCE);
+        let fatal = self.client.client().fatal_error().map(|(code, _)| code);
+        explain(&self.variable, fatal.or(self.client.context().first()).unwrap_or(code))
+    }
+}
+
+impl Drop for Producer {
+    /// An open transaction holds up the readers of its partitions.
+    fn drop(&mut self) {
+        // SAFETY: the field is not used again.
+        let (client, is_open) = (unsafe { ManuallyDrop::take(&mut self.client) }, self.is_in_transaction);
+        let close = move || {
+            client.purge(PurgeConfig::default().queue());
+            if is_open && client.flush(PATIENCE).is_ok() {
+                _ = client.abort_transaction(PATIENCE);
+            }
+        };
+        _ = std::thread::Builder::new().name("kafka-close".into()).spawn(close);
+    }
+}
+
+/// One with the connection in this variable, which overrides the `tuning` and not what is `fixed`.
+pub(super) fn client<T>(variable: &str, tuning: &[(&str, &str)], fixed: &[(&str, &str)]) -> Result<T>
+where
+    T: FromClientConfigAndContext<Complaints>,
+{
+    let settings = connection_in(variable).ok_or_else(|| ProducerError::Other(format!("{variable} is not set")))?;
+    let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
+    let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(settings)).chain(fixed.iter().map(owned));
+    let client =
+        ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Emerg).create_with_context(Complaints::default());
+    client.map_err(|error| ProducerError::Other(bad_setting(variable, settings, error)))
+}
+
+pub(super) fn explain(variable: &str, code: Code) -> ProducerError {
+    ProducerError::Other(match code {
+        Code::Fenced | Code::ProducerFenced | Code::InvalidProducerEpoch => return ProducerError::Fenced,
+        Code::Authentication => format!("the brokers refuse the login in {variable}"),
+        Code::SSL => format!("TLS has failed; check the certificates that {variable} names"),
+        Code::TopicAuthorizationFailed => format!("the user in {variable} needs Write and Read on the topic"),
+        Code::GroupAuthorizationFailed => format!("the user in {variable} needs Read on the groups `baton-*`"),
+        Code::TransactionalIdAuthorizationFailed => {
+            format!("the user in {variable} needs Write on the transactional ids `baton-*`")
+        }
+        Code::InvalidTransactionTimeout => {
+            format!("set transaction.timeout.ms in {variable} to at most the brokers' transaction.max.timeout.ms")
+        }
+        Code::MessageSizeTooLarge | Code::MessageBatchTooLarge => format!(
+            "a message or a batch is too large; raise the topic's max.message.bytes, or lower batch.size in {variable}"
+        ),
+        Code::InvalidRecord => "the topic refuses a message, as a compacted one does if there is no key".into(),
+        Code::OperationTimedOut | Code::TimedOutQueue | Code::BrokerTransportFailure | Code::AllBrokersDown => {
+            format!("the brokers in {variable} do not answer")
+        }
+        other => format!("the brokers in {variable} have failed: {other}"),
+    })
+}
+
+/// What an answer to `ListConsumerGroupOffsets` has for the first partition of a topic.
+fn offset_in(event: &Owned<rd_kafka_event_t>) -> std::result::Result<Option<GroupOffset>, Code> {
+    // SAFETY: all that is read belongs to `event`.
+    unsafe {
+        check(rd_kafka_event_error(event.0))?;
+        let result = rd_kafka_event_ListConsumerGroupOffsets_result(event.0);
+        let group = *list(rd_kafka_ListConsumerGroupOffsets_result_groups, result).first().ok_or(Code::BadMessage)?;
+        check(rd_kafka_error_code(rd_kafka_group_result_error(group)))?;
+        let Some(partitions) = rd_kafka_group_result_partitions(group).as_ref() else { return Ok(None) };
+        let mut entries = (0..partitions.cnt as usize).map(|at| &*partitions.elems.add(at));
+        let Some(entry) = entries.find(|entry| entry.partition == 0) else { return Ok(None) };
+        check(entry.err)?;
+        let metadata = match entry.metadata.is_null() {
+            true => String::new(),
+            false => {
+                String::from_utf8_lossy(std::slice::from_raw_parts(entry.metadata.cast(), entry.metadata_size)).into()
+            }
+        };
+        Ok(entry.offset.try_into().ok().map(|offset| GroupOffset { offset, metadata }))
+    }
+}
+
+fn c_string(name: &str) -> CString {
+    CString::new(name).expect("a group's name is made of a uid and a connection's name")
+}

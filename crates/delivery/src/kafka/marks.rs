@@ -1,0 +1,90 @@
+//! How the brokers keep a run's progress: as a group's offset in the first partition of its first topic, with the receipts as its metadata.
+
+use std::time::UNIX_EPOCH;
+
+use baton_connectors::GroupOffset;
+use baton_protocol::{Version, delivery::Progress};
+use serde::{Deserialize, Serialize};
+
+use crate::sink::{Change, Committed, Doubt, Receipt, Run};
+
+/// Brokers forget an offset that is not committed again, by default after 7 days.
+const RENEWAL_S: u64 = 3600;
+/// Their default for `offset.metadata.max.bytes`.
+const METADATA_BYTES: usize = 4096;
+
+/// One that a person has set has only its version.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Mark {
+    #[serde(skip)]
+    pub version: Version,
+    /// It only says when to renew the mark.
+    written_at_s: u64,
+    receipt: Option<Receipt>,
+    /// As many of the newest as there is room for.
+    pub kept: Vec<Receipt>,
+}
+
+/// That of the group, and the transactional id.
+pub fn name(uid: &str, connection: &str) -> String {
+    format!("baton-{uid}-{connection}")
+}
+
+impl Mark {
+    pub fn first(version: Version) -> Self {
+        Self { version, written_at_s: now_s(), ..Self::default() }
+    }
+
+    pub fn read(found: GroupOffset) -> Self {
+        // Python's client adds a NUL, as when it copies offsets to other brokers.
+        Self {
+            version: found.offset,
+            ..serde_json::from_str(found.metadata.trim_end_matches('\0')).unwrap_or_default()
+        }
+    }
+
+    pub fn to_offset(&self) -> GroupOffset {
+        GroupOffset { offset: self.version, metadata: serde_json::to_string(self).expect("it is plain data") }
+    }
+
+    /// The mark after a transaction with this receipt.
+    pub fn after(&self, change: &Change, new: &Receipt) -> Self {
+        let before = self.receipt.as_ref().filter(|before| before.last == new.after);
+        let copy = before.filter(|_| change.keeps_receipt);
+        let kept = before.map_or_else(Vec::new, |_| self.kept.iter().chain(copy).cloned().collect());
+        let mut next = Self { receipt: Some(new.added_to(before)), kept, ..Self::first(change.to) };
+        while next.to_offset().metadata.len() > METADATA_BYTES {
+            next.kept.remove(0);
+        }
+        next
+    }
+
+    pub fn committed(&self, id: &str) -> Committed {
+        Committed {
+            id: Some(id.into()),
+            progress: Progress { version: self.version, ..Progress::default() },
+            receipt: self.receipt.clone(),
+            needs_renewal: now_s().abs_diff(self.written_at_s) > RENEWAL_S,
+            failure: None,
+        }
+    }
+}
+
+pub fn advice(run: &Run, doubt: Doubt) -> String {
+    let set = format!("set the offset of the group {} in {}:0 to", name(&run.uid, &run.connection), run.sinks[0].table);
+    match doubt {
+        Doubt::Lost | Doubt::LostAfter(_) => format!(
+            "the brokers have lost this run's mark, or the run was restored without one. If the topics should get all its rows, run \
+             `baton redeliver RUN`. Otherwise {set} the last version that must not come again"
+        ),
+        Doubt::DiffersAfter(kept) => {
+            format!("To have its own rows follow those, {set} {kept}; to go on without them, to what it is")
+        }
+        Doubt::Incomparable => format!("{set} what it is, without metadata"),
+        Doubt::Unranked(_) => unreachable!("no message replaces another"),
+    }
+}
+
+fn now_s() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+}

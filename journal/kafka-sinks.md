@@ -1,0 +1,45 @@
+# Kafka topics as sinks
+
+**Problem.** Baton read Kafka, but a flagged claim could only leave through a table. The rule of delivery needs a mark that moves by compare-and-set in the rows' own commit, and Kafka has no such operation.
+
+## The fence
+
+A run has one transactional id for each connection. `InitProducerId` ends the last transaction with that id and refuses every earlier producer. A mark that is read after that cannot move until this producer
+is fenced in turn, so reading it is as good as a compare-and-set. The producer is kept for the next version, with the mark that it has committed.
+
+One reading is not enough. A group's coordinator that is cut off from the controller goes on giving old offsets. So a new producer reads the mark once more, from the broker that has just taken its own offset.
+That follows from the protocol, and has not been tried with such a broker.
+
+## Where the mark is
+
+| option | |
+| --- | --- |
+| the topic's last message | Retention removes it, and every partition would have to be searched. |
+| a compacted topic for marks | It never expires, and one reader serves all runs. But it must be created, and one frozen transaction hides all later marks from a reader of committed messages. Not built. |
+| **a group's offset, with the receipts as its metadata** | Chosen. It needs no topic, and Kafka's own tools can show and set it. |
+
+| Kafka's default | what follows |
+| --- | --- |
+| `offsets.retention.minutes`: 7 days from the last commit, for a group without members | A mark is committed again each hour. One that is gone is lost, and delivery waits. |
+| A topic's offsets go with it. | The same. |
+| `offset.metadata.max.bytes`: 4,096 | About 45 earlier receipts are kept. A restore from before those, with `retain`, waits for a person. |
+| `transaction.max.timeout.ms`: 15 minutes | That is the timeout, as a version cannot be split. Versions share a transaction only up to 16 MiB. |
+| `transactional.id.expiration.ms`: 7 days | Nothing: no producer is kept for over 30 s without use, or after an error. |
+| `max.message.bytes`: about 1 MB for a batch | The client has no limit of its own, so raising the topic's lets a waiting run go on. |
+
+## What the tests found in librdkafka
+
+- `send_offsets_to_transaction` never returned after a broker's restart. The library asks for a coordinator three times, and then waits for any connection to open or close, past its time limit.
+  The call now has a thread of its own, and idle connections are closed so that this ends.
+- All marks were first read by one client, with `ListConsumerGroupOffsets`. A worker died without a word while a new broker made its topic of offsets. There was no stack to look at, but the library's tracker has two
+  open crashes in that call, for a coordinator that moves and for a request that goes on after its time. Each group now has a plain consumer. That costs a login for each, so a question about more than eight runs takes
+  marks of up to ten minutes' age. The call remains for the one reading above, where no other will do.
+- A group shows an offset only some time after its commit has been answered. For that moment a new run's mark seemed lost.
+
+## Rights
+
+Whoever may use a connection may read its topics as inputs, so restricted rows go only to a connection that is as restricted. An operator who named brokers for reading has not agreed to writing: a secured cluster
+needs `--allow-write kafka://...`. An open one does not, as for PostgreSQL.
+
+## Speed
+
