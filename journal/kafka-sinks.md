@@ -43,3 +43,16 @@ needs `--allow-write kafka://...`. An open one does not, as for PostgreSQL.
 
 ## Speed
 
+`bench/kafka_sink.py`: a million messages with a key, to six partitions. Two workers and the broker shared two cores of a very busy host, and the build was only partly optimized.
+The plain producer is librdkafka from Python, with its messages ready-made, in one transaction.
+
+| turn | from saved to delivered | plain producer |
+| --- | --- | --- |
+| 1, with a cold broker | 6.4 s | 3.9 s |
+| 2 | 4.6 s | 3.6 s |
+| 3 | 4.5 s | 2.1 s |
+| under a profiler, beside tests | 9.1 s | 5.7 s |
+
+So it takes 1.3 to 2.2 times as long, and the aim of half is missed. In the profile, making the JSON and its digest took 0.7 s of processor time, the workers' threads that hand it to the library 2.2 s,
+and the library's own threads 2.9 s for both producers together. The library allocates and locks for each message, which `rd_kafka_produce_batch` would partly spare.
+A transaction belongs to one producer, so the holders of the rows cannot send side by side as they do for Delta. A stream's latency was not timed.
