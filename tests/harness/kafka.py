@@ -1,5 +1,6 @@
 """A real Kafka broker on loopback, with a plain listener, one with SASL, and one with TLS and SASL."""
 
+import json
 import os
 import socket
 import struct
@@ -155,6 +156,16 @@ class Kafka:
             connection.sendall(struct.pack(">i", len(request)) + request)
             *_, error_code = struct.unpack(">iiiih", connection.makefile("rb").read(18))
         assert error_code == 0
+
+    def metadata_of(self, group, topic):
+        """The JSON beside its offset in partition 0, by OffsetFetch. Python's client reads past the end of that."""
+        test, group, topic = (struct.pack(">h", len(it)) + it.encode() for it in ("test", group, topic))
+        request = struct.pack(">hhi", 9, 1, 1) + test + group + struct.pack(">i", 1) + topic + struct.pack(">ii", 1, 0)
+        with socket.create_connection(("127.0.0.1", self._ports["plain"]), TIMEOUT_S) as connection:
+            connection.sendall(struct.pack(">i", len(request)) + request)
+            stream = connection.makefile("rb")
+            answer = stream.read(*struct.unpack(">i", stream.read(4)))
+        return json.loads(answer[26 + len(topic) : -2].rstrip(b"\0"))
 
     def create(self, partitions, name=None, **settings):
         name = name or uuid.uuid4().hex

@@ -76,11 +76,6 @@ def group_of(cluster, run):
     return f"baton-{cluster.status(run)['uid']}-kafka.bus"
 
 
-def mark_of(broker, group):
-    [found] = broker.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)]).values()
-    return json.loads(found.result(TIMEOUT_S).topic_partitions[0].metadata.rstrip("\0"))
-
-
 def set_mark(broker, group, topic, version, metadata=""):
     wanted = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0, version, metadata)])
     assert not broker.admin.alter_consumer_group_offsets([wanted])[group].result(TIMEOUT_S).topic_partitions[0].error
@@ -159,9 +154,9 @@ def test_delivery_waits_for_a_topic_that_is_missing_or_refuses_a_message(broker,
 
 def test_a_mark_is_renewed_and_a_lost_one_waits(broker, runs):
     run = deliver(runs, to_topic("SELECT $iteration AS id", topic := broker.create(1), 2))
-    mark = mark_of(broker, group := group_of(runs.cluster, run))
+    mark = broker.metadata_of(group := group_of(runs.cluster, run), topic)
     set_mark(broker, group, topic, 2, json.dumps(mark | {"written_at_s": 1}))
-    renewed = wait_for("a renewal", lambda: (it := mark_of(broker, group))["written_at_s"] > 1 and it)
+    renewed = wait_for("a renewal", lambda: (it := broker.metadata_of(group, topic))["written_at_s"] > 1 and it)
     assert (renewed["receipt"], values(broker, topic)) == (mark["receipt"], [1, 2])
     wait_for("the group to go", lambda: not broker.admin.delete_consumer_groups([group])[group].exception())
     assert f"{group} in {topic}:0" in wait_for_reason(runs.cluster, run, "baton redeliver")["reason"]
