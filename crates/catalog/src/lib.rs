@@ -64,7 +64,7 @@ fn connect_with(
     let http = http::Http::new(credentials);
     match (kind, addresses.as_deref()) {
         ("embedded", Some([address])) => Ok(wrap(embedded::Client::new(http, address.clone()), ring)),
-        ("etcd", Some(addresses)) => Ok(wrap(etcd::Client::new(&http, addresses), ring)),
+        ("etcd", Some(addresses)) => Ok(wrap(etcd::Grouped::new(etcd::Client::new(&http, addresses)), ring)),
         _ => Err(BadSpec(spec.into())),
     }
 }

@@ -7,9 +7,10 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+use std::time::Duration;
 
 use baton_catalog::Unavailable;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{leftovers, registry::Registry};
 
@@ -17,6 +18,9 @@ use crate::{leftovers, registry::Registry};
 pub const DEFAULT_CATALOG_BYTES: u64 = MOST_CATALOG_BYTES;
 /// Half of etcd's quota. The rest is for the runs that there are.
 pub const MOST_CATALOG_BYTES: u64 = 4 << 30;
+/// A catalog with so much room is not asked again for so long, as it cannot fill up sooner.
+const ROOMY_BYTES: u64 = 1 << 30;
+const ROOMY_TIME: Duration = Duration::from_secs(1);
 /// An empty entry that is written after each tidying.
 const TIDIED: &str = "tidied";
 
@@ -26,11 +30,19 @@ pub(crate) struct Room {
     /// What the tombstones took at the last look. No delete frees that, so it is allowed on top.
     tombstone_bytes: AtomicU64,
     tidying: Mutex<()>,
+    /// When it was last found to have plenty of room.
+    roomy_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Room {
     pub fn new(registry: Arc<Registry>, limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { registry, limit_bytes, tombstone_bytes: AtomicU64::default(), tidying: Mutex::default() })
+        Arc::new(Self {
+            registry,
+            limit_bytes,
+            tombstone_bytes: AtomicU64::default(),
+            tidying: Mutex::default(),
+            roomy_at: None.into(),
+        })
     }
 
     /// Fails if there is no room for a new run. It then sees to it that nothing is in the way but runs that can be deleted.
@@ -41,7 +53,12 @@ impl Room {
                 "the workers' disks have no room for another run. Delete runs that are no longer needed".into(),
             ));
         }
-        self.refusal(self.registry.catalog.used_bytes().await?).map_or(Ok(()), Err)
+        if self.roomy_at.lock().is_some_and(|at| at.elapsed() < ROOMY_TIME) {
+            return Ok(());
+        }
+        let (asked_at, used_bytes) = (Instant::now(), self.registry.catalog.used_bytes().await?);
+        *self.roomy_at.lock() = (used_bytes + ROOMY_BYTES < self.limit_bytes).then_some(asked_at);
+        self.refusal(used_bytes).map_or(Ok(()), Err)
     }
 
     fn refusal(self: &Arc<Self>, used_bytes: u64) -> Option<Unavailable> {

@@ -34,6 +34,10 @@ impl Readings {
         {
             return Ok(stored::decode(&entry.value).ok());
         }
+        self.survey(record).await
+    }
+
+    async fn survey(&self, record: &RunRecord) -> Result<Option<Reading>, Unavailable> {
         let known = self.fleet.known();
         if !record.workers.iter().all(|name| known.iter().any(|member| member.name == *name)) {
             self.fleet.refresh().await?;
@@ -55,9 +59,14 @@ impl Readings {
     }
 
     async fn write_archive(&self, id: &str) -> Result<(), Unavailable> {
-        let entry = self.registry.get(id).await?;
-        let Some(record) = entry.live().filter(|record| record.phase.has_ended()) else { return Ok(()) };
-        let Some(reading) = self.reading_of(record).await? else { return Ok(()) };
+        let is_ended = |record: &RunRecord| record.phase.has_ended() && !record.is_deleted();
+        // Mostly this worker has just written it.
+        let record = match self.registry.seen.newest(id).filter(|seen| is_ended(seen)) {
+            Some(seen) => Some(seen),
+            None => self.registry.get(id).await?.record.filter(is_ended).map(Arc::new),
+        };
+        let Some(record) = record.as_deref() else { return Ok(()) };
+        let Some(reading) = self.survey(record).await? else { return Ok(()) };
         self.catalog.swap(&key(record), None, stored::encode(&reading.totals())).await?;
         // A delete that came in between has found nothing to remove.
         if self.registry.get(id).await?.live().is_none_or(|now| now.run != record.run) {

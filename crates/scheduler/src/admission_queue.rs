@@ -19,7 +19,11 @@ use baton_protocol::{
 };
 use baton_store::LocalStores;
 use futures::future::{join_all, join5};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use crate::{
     Reply, Request,
@@ -28,6 +32,10 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(250);
+/// After a pass through the queue the scheduler rests for so many times as long, within these bounds.
+const REST_FACTOR: u32 = 8;
+const LEAST_REST: Duration = Duration::from_millis(2);
+const LONGEST_REST: Duration = Duration::from_millis(20);
 const MEMBERS_LOOK_GAP: Duration = Duration::from_secs(1);
 const DISK_LOOK_GAP: Duration = Duration::from_secs(1);
 /// The scheduler's clock begins here, so that a run can have arrived before the process started.
@@ -40,6 +48,10 @@ pub struct AdmissionQueue {
     lack_of_disks: Shared<Option<Reason>>,
     /// The workers that answer but take no work, although the catalog does not say so: they are about to stop.
     unwilling: Shared<BTreeSet<String>>,
+    /// The applicants that wait for their answers.
+    held: Mutex<Vec<(Application, oneshot::Sender<Verdict>)>>,
+    /// How many passes through the queue there have been, and when the next may be.
+    passes: Mutex<(u64, Instant)>,
     opened: Instant,
     fleet: Arc<Fleet>,
     registry: Arc<Registry>,
@@ -49,8 +61,8 @@ impl AdmissionQueue {
     /// An empty queue. Nothing expires until [`AdmissionQueue::start`].
     pub fn new(policy: Policy, fleet: Arc<Fleet>, registry: Arc<Registry>) -> Arc<Self> {
         let scheduler = Shared::new(Scheduler::new(policy));
-        let (lack_of_disks, unwilling) = Default::default();
-        Arc::new(Self { scheduler, lack_of_disks, unwilling, opened: Instant::now(), fleet, registry })
+        let ((lack_of_disks, unwilling, held), passes) = (Default::default(), Mutex::new((0, Instant::now())));
+        Arc::new(Self { scheduler, lack_of_disks, unwilling, held, passes, opened: Instant::now(), fleet, registry })
     }
 
     /// Starts the background tasks. `on_expiry` gets the id of each run whose coordinator has stopped renewing its
@@ -77,7 +89,7 @@ impl AdmissionQueue {
                 let absent = self.absent(&members);
                 return Reply::Placement(self.scheduler.peek(|it| it.foresee(&demand, &members, &absent)));
             }
-            Request::Leave { run, epoch } => self.leave(&run, epoch),
+            Request::Leave { run, epoch } => self.leave(&run, epoch).await,
             Request::SpeedProbe { worker, time } => self.scheduler.update(|it| it.note_speed_probe(worker, time)),
         }
         Reply::Nothing
@@ -93,13 +105,21 @@ impl AdmissionQueue {
             self.fleet.host.spawn(self.clone().reconcile());
         }
         if self.scheduler.update(|scheduler| scheduler.hear(self.now(), application.clone())) {
-            self.admit();
+            self.admit().await;
         }
-        let decided =
-            self.scheduler.wait(|scheduler| Some(scheduler.verdict(&application)).filter(|it| *it != Verdict::Wait));
+        let verdict = self.scheduler.peek(|scheduler| scheduler.verdict(&application));
         // A first application is answered at once, so that silence tells of a fault.
-        let is_first = application.standing == Standing::Waiting(Duration::ZERO);
-        timeout(if is_first { Duration::ZERO } else { RENEWAL_GAP }, decided).await.unwrap_or(Verdict::Wait)
+        if verdict != Verdict::Wait || application.standing == Standing::Waiting(Duration::ZERO) {
+            return verdict;
+        }
+        let (sender, decided) = oneshot::channel();
+        self.held.lock().push((application.clone(), sender));
+        // A pass may have come in between.
+        let verdict = self.scheduler.peek(|scheduler| scheduler.verdict(&application));
+        if verdict != Verdict::Wait {
+            return verdict;
+        }
+        timeout(RENEWAL_GAP, decided).await.ok().and_then(Result::ok).unwrap_or(Verdict::Wait)
     }
 
     /// Tells the scheduler which runs another may have known of.
@@ -111,18 +131,38 @@ impl AdmissionQueue {
         };
         let holders = records.into_iter().filter(holds).map(|record| record.run).collect();
         self.scheduler.update(|scheduler| scheduler.expect(holders));
-        self.admit();
+        self.admit().await;
     }
 
-    fn leave(&self, run: &RunKey, epoch: Epoch) {
+    async fn leave(&self, run: &RunKey, epoch: Epoch) {
         self.scheduler.update(|scheduler| scheduler.leave(run, epoch));
-        self.admit();
+        self.admit().await;
     }
 
-    fn admit(&self) {
-        let members = self.fleet.known();
+    /// Returns once the queue has been gone through since the call. That takes longer the more runs there are, so after a long
+    /// pass the news of a while shares the next.
+    async fn admit(&self) {
+        let (passes, next_at) = *self.passes.lock();
+        if next_at > Instant::now() + LEAST_REST {
+            sleep_until(next_at).await;
+            if self.passes.lock().0 > passes {
+                return;
+            }
+        }
+        let (began, members) = (Instant::now(), self.fleet.known());
         let absent = self.absent(&members);
-        self.scheduler.update(|scheduler| scheduler.admit(self.now(), &members, &absent));
+        self.scheduler.update(|scheduler| {
+            scheduler.admit(self.now(), &members, &absent);
+            let mut held = self.held.lock();
+            for (application, sender) in std::mem::take(&mut *held).into_iter().filter(|it| !it.1.is_closed()) {
+                match scheduler.verdict(&application) {
+                    Verdict::Wait => held.push((application, sender)),
+                    verdict => _ = sender.send(verdict),
+                }
+            }
+            let mut passes = self.passes.lock();
+            *passes = (passes.0 + 1, Instant::now() + LONGEST_REST.min(began.elapsed() * REST_FACTOR));
+        });
     }
 
     fn absent(&self, members: &[Member]) -> BTreeSet<String> {
@@ -171,7 +211,7 @@ async fn keep_time(queue: &AdmissionQueue, on_expiry: impl Fn(&str)) {
         queue.scheduler.until(|scheduler| !scheduler.is_idle()).await;
         sleep(TICK).await;
         queue.scheduler.update(|scheduler| scheduler.expire(queue.now())).iter().for_each(|id| on_expiry(id));
-        queue.admit();
+        queue.admit().await;
     }
 }
 
@@ -183,7 +223,7 @@ async fn clear_ended(queue: &AdmissionQueue) {
         for (run, epoch) in queue.scheduler.peek(|scheduler| scheduler.overdue(queue.now())) {
             let Ok(entry) = queue.registry.get(&run.id).await else { break };
             if entry.record.is_none_or(|record| record.run != run || !record.wants_coordinator()) {
-                queue.leave(&run, epoch);
+                queue.leave(&run, epoch).await;
             }
         }
     }

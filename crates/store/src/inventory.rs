@@ -21,14 +21,16 @@ pub(crate) struct Inventory {
     pub stamp: u64,
     /// Those that the stamp has taken account of. See [`Disk::unseen_errors`](baton_host::Disk::unseen_errors).
     pub unseen_errors: u64,
-    pub files: BTreeMap<RunKey, BTreeMap<FileName, Standing>>,
+    /// Each run's are in order. Most runs have two or three, for which a tree would take five times the memory.
+    pub files: BTreeMap<RunKey, Vec<(FileName, Standing)>>,
     /// The runs that had folders at the start, until those are listed. None before that is known.
     pub unlisted: Option<BTreeSet<RunKey>>,
 }
 
 impl Inventory {
     pub fn standing(&self, run: &RunKey, name: &FileName) -> Option<Standing> {
-        self.files.get(run)?.get(name).copied()
+        let files = self.files.get(run)?;
+        Some(files[position(files, name).ok()?].1)
     }
 
     pub fn is_unlisted(&self, run: &RunKey) -> bool {
@@ -36,7 +38,7 @@ impl Inventory {
     }
 
     pub fn names(&self, run: &RunKey) -> Vec<FileName> {
-        self.files.get(run).map(|files| files.keys().copied().collect()).unwrap_or_default()
+        self.files.get(run).map(|files| files.iter().map(|(name, _)| *name).collect()).unwrap_or_default()
     }
 
     pub fn vouches_for(&self, run: &RunKey, name: &FileName) -> bool {
@@ -44,7 +46,11 @@ impl Inventory {
     }
 
     pub fn set(&mut self, run: &RunKey, name: FileName, standing: Standing) {
-        self.files.entry(run.clone()).or_default().insert(name, standing);
+        let files = self.files.entry(run.clone()).or_insert_with(|| Vec::with_capacity(2));
+        match position(files, &name) {
+            Ok(at) => files[at].1 = standing,
+            Err(at) => files.insert(at, (name, standing)),
+        }
     }
 
     /// The disk has failed, so every file must be checked again before it counts.
@@ -61,8 +67,13 @@ impl Inventory {
     }
 
     pub fn forget(&mut self, run: &RunKey, name: &FileName) {
-        if self.files.get_mut(run).is_some_and(|files| files.remove(name).is_some() && files.is_empty()) {
-            self.files.remove(run);
+        if let Some(files) = self.files.get_mut(run)
+            && let Ok(at) = position(files, name)
+        {
+            files.remove(at);
+            if files.is_empty() {
+                self.files.remove(run);
+            }
         }
     }
 
@@ -71,4 +82,8 @@ impl Inventory {
         self.doubt(run, name);
         self.forget(run, name);
     }
+}
+
+fn position(files: &[(FileName, Standing)], name: &FileName) -> Result<usize, usize> {
+    files.binary_search_by(|(known, _)| known.cmp(name))
 }

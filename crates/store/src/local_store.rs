@@ -181,7 +181,7 @@ impl LocalStore {
         let (known, first) =
             (self.known.lock(), last.as_ref().map_or(Bound::Unbounded, |(run, _)| Bound::Included(run)));
         let runs = known.files.range::<RunKey, _>((first, Bound::Unbounded));
-        let files = runs.flat_map(|(run, files)| files.keys().map(|name| (run.clone(), *name)));
+        let files = runs.flat_map(|(run, files)| files.iter().map(|(name, _)| (run.clone(), *name)));
         files.filter(|file| Some(file) > last.as_ref()).take(count).collect()
     }
 

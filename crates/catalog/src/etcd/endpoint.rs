@@ -8,7 +8,7 @@ use std::{
 use axum::http::Response;
 use etcd_client::{
     Channel, Client, Compare, ConnectOptions, KeyValue, KvClient, StatusResponse, Txn, TxnOp, TxnOpResponse,
-    WatchClient, WatchOptions, WatchStream,
+    TxnResponse, WatchClient, WatchOptions, WatchStream,
 };
 use tokio::{sync::OnceCell, time::timeout};
 use tonic::ConnectError;
@@ -19,6 +19,8 @@ use crate::http::{self, Address, Http, READ_WITHIN};
 
 /// What etcd says to a write once it has reached its quota.
 pub(super) const FULL: &str = "database space exceeded";
+/// A key that nobody reads. etcd holds no nested write to its quota, so those go together with a write of this.
+const GROUP: &str = "baton-group";
 
 pub(crate) struct Endpoint {
     pub http: Http,
@@ -128,9 +130,27 @@ impl Endpoint {
     pub async fn transact(&self, when: &[Compare], then: &[TxnOp], otherwise: &[TxnOp]) -> Result<Reply, Failure> {
         let stamped = |operations: &[TxnOp]| [operations, &[TxnOp::get(STAMP, None)]].concat();
         let transaction = Txn::new().when(when).and_then(stamped(then)).or_else(stamped(otherwise));
-        let answer = self.finish(self.clients().await.transactions.clone().txn(transaction)).await?;
-        let pairs = |answer| if let TxnOpResponse::Get(mut found) = answer { Some(found.take_kvs()) } else { None };
-        let mut found = Vec::from_iter(answer.op_responses().into_iter().filter_map(pairs));
+        self.reply(&self.finish(self.clients().await.transactions.clone().txn(transaction)).await?)
+    }
+
+    /// Several transactions as one write, each with an outcome of its own. None may write a key that another has.
+    pub(super) async fn transact_each(&self, parts: impl Iterator<Item = Txn>) -> Result<Vec<Reply>, Failure> {
+        let mut operations = Vec::from_iter(parts.map(TxnOp::txn));
+        let count = operations.len();
+        operations.extend([TxnOp::put(GROUP, [], None), TxnOp::get(STAMP, None)]);
+        let answer =
+            self.finish(self.clients().await.transactions.clone().txn(Txn::new().and_then(operations))).await?;
+        let (Reply { writes, stamp, .. }, mut replies) = (self.reply(&answer)?, Vec::new());
+        for part in answer.op_responses() {
+            if let TxnOpResponse::Txn(part) = part {
+                replies.push(Reply { has_succeeded: part.succeeded(), found: found_by(&part), writes, stamp });
+            }
+        }
+        Some(replies).filter(|replies| replies.len() == count).ok_or_else(|| self.damaged(true))
+    }
+
+    fn reply(&self, answer: &TxnResponse) -> Result<Reply, Failure> {
+        let mut found = found_by(answer);
         let (header, stamp) = answer.header().zip(found.pop()).ok_or_else(|| self.failure("this is not etcd", true))?;
         let stamp = ObservedStamp::of(header, stamp.first());
         Ok(Reply { has_succeeded: answer.succeeded(), found, writes: header.revision(), stamp })
@@ -155,4 +175,9 @@ impl Endpoint {
     pub async fn probe(&self) -> Result<i64, Failure> {
         Ok(self.read(&[]).await?.writes)
     }
+}
+
+fn found_by(answer: &TxnResponse) -> Vec<Vec<KeyValue>> {
+    let pairs = |answer| if let TxnOpResponse::Get(mut found) = answer { Some(found.take_kvs()) } else { None };
+    answer.op_responses().into_iter().filter_map(pairs).collect()
 }

@@ -7,11 +7,14 @@
 //! | `record`, `operations` | how entries are kept in etcd, read and written |
 //! | `stamp`, `incarnation`, `strangers` | which start of which cluster has answered |
 //! | `read`, `write`, `watch` | the three calls of a [`Catalog`] |
+//! | `groups`, `grouped` | calls that share a request |
 
 mod breaker;
 mod channel;
 pub(crate) mod endpoint;
 mod failover;
+mod grouped;
+mod groups;
 mod incarnation;
 mod operations;
 mod read;
@@ -31,6 +34,7 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub(crate) use self::grouped::Grouped;
 use self::{
     endpoint::{Endpoint, Failure},
     failover::Members,

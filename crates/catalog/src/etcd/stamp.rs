@@ -17,6 +17,7 @@ pub(crate) struct Stamp {
 }
 
 /// What an answer shows of the stamp.
+#[derive(Clone, Copy)]
 pub(crate) struct ObservedStamp {
     pub stamp: Option<Stamp>,
     /// The Raft term in which the answer was given.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etcd_client::{Compare, TxnOp};
+use etcd_client::{Compare, Txn, TxnOp};
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
@@ -53,7 +53,14 @@ impl<'a> Transaction<'a> {
     }
 
     async fn send(&'a self, member: &'a Endpoint) -> Result<Claim<'a>, Failure> {
-        let reply = member.transact(&self.when, &self.then, &self.otherwise).await?;
+        self.claim(member, member.transact(&self.when, &self.then, &self.otherwise).await?)
+    }
+
+    fn as_part(&self) -> Txn {
+        Txn::new().when(&*self.when).and_then(&*self.then).or_else(&*self.otherwise)
+    }
+
+    fn claim(&'a self, member: &'a Endpoint, reply: Reply) -> Result<Claim<'a>, Failure> {
         let success = self.proof.map(|proof| (&*proof.key, Some(proof.revision)));
         let found = revisions(&reply.found).ok_or_else(|| member.damaged(true))?;
         let found =
@@ -78,17 +85,13 @@ impl Client {
         let (deadline, before) = (Instant::now() + CALL_WITHIN, *self.seen.lock());
         let claims = match transaction.may_be_repeated {
             true => self.send_until_answered(deadline, &transaction).await,
-            false => self.send_once(deadline, &transaction).await.map(|claim| vec![claim]),
+            false => self.send_once(deadline, |member| transaction.send(member)).await.map(|claim| vec![claim]),
         };
-        for claim in claims.map_err(|error| {
-            if matches!(&error, Unavailable::NoQuorum(said) if said.contains(FULL)) { full() } else { error }
-        })? {
-            if self.confirm(&transaction, &claim, before, deadline).await? {
-                match claim.reply.stamp.current() {
-                    _ if transaction.proof.is_none() => {}
-                    Some(stamp) => self.note(Seen { incarnation: stamp.incarnation, writes: claim.reply.writes }),
-                    // Just after an election only a later read can tell which incarnation has taken the write.
-                    None => drop(self.read(&[]).await?),
+        for claim in claims.map_err(or_full)? {
+            let claims = [(&transaction, claim)];
+            if self.confirm(&claims, before, deadline).await?.remove(0)? {
+                if transaction.proof.is_some() {
+                    self.note_write(&claims[0].1.reply).await?;
                 }
                 return Ok(true);
             }
@@ -96,16 +99,47 @@ impl Client {
         Ok(false)
     }
 
+    /// Makes several transactions in one request. Each puts something, and none writes a key that another has.
+    pub(super) async fn write_each(
+        &self,
+        all: &[(Vec<Condition>, Vec<Write>)],
+    ) -> Result<Vec<Result<bool, Unavailable>>, Unavailable> {
+        let transactions = &Vec::from_iter(all.iter().map(|(conditions, writes)| Transaction::new(conditions, writes)));
+        let (deadline, before) = (Instant::now() + CALL_WITHIN, *self.seen.lock());
+        let parts = Vec::from_iter(transactions.iter().map(Transaction::as_part));
+        let send = |member| async move {
+            let replies = Endpoint::transact_each(member, parts.into_iter()).await?;
+            Result::<Vec<_>, _>::from_iter(
+                transactions.iter().zip(replies).map(|(it, reply)| Ok((it, it.claim(member, reply)?))),
+            )
+        };
+        let claims = self.send_once(deadline, send).await.map_err(or_full)?;
+        let outcomes = self.confirm(&claims, before, deadline).await?;
+        if outcomes.contains(&Ok(true)) {
+            self.note_write(&claims[0].1.reply).await?;
+        }
+        Ok(outcomes)
+    }
+
+    async fn note_write(&self, reply: &Reply) -> Result<(), Unavailable> {
+        match reply.stamp.current() {
+            Some(stamp) => self.note(Seen { incarnation: stamp.incarnation, writes: reply.writes }),
+            // Just after an election only a later read can tell which incarnation has taken the write.
+            None => drop(self.read(&[]).await?),
+        }
+        Ok(())
+    }
+
     /// For a write that could take effect twice if it were sent twice: a late copy of a removal would remove the
     /// key's next life, and a late copy of a creation would bring it back. It goes to a member that has just answered,
     /// and has shown that it is one of ours, as such a write would succeed in any catalog.
-    async fn send_once<'a>(
+    async fn send_once<'a, T, F: Future<Output = Result<T, Failure>>>(
         &'a self,
         deadline: Instant,
-        transaction: &'a Transaction<'a>,
-    ) -> Result<Claim<'a>, Unavailable> {
+        send: impl FnOnce(&'a Endpoint) -> F,
+    ) -> Result<T, Unavailable> {
         let member = self.own_member(deadline).await?;
-        let answer = timeout_at(deadline, transaction.send(member)).await;
+        let answer = timeout_at(deadline, send(member)).await;
         let answer = answer.map_err(|_| Unavailable::NoQuorum(format!("{} did not answer in time", member.address)))?;
         answer.map_err(|failure| Unavailable::NoQuorum(failure.reason))
     }
@@ -134,47 +168,63 @@ impl Client {
         }
     }
 
-    /// Whether the transaction has been carried out. `before` is what this client had seen when it was sent.
+    /// Whether each transaction has been carried out. All claims are from one answer. `before` is what this client had seen when
+    /// they were sent.
     async fn confirm(
         &self,
-        transaction: &Transaction<'_>,
-        claim: &Claim<'_>,
+        claims: &[(&Transaction<'_>, Claim<'_>)],
         before: Seen,
         deadline: Instant,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<Vec<Result<bool, Unavailable>>, Unavailable> {
+        let Claim { from, reply, .. } = &claims[0].1;
+        let (writes, incarnation) = (reply.writes, reply.stamp.incarnation());
+        let as_claimed = || claims.iter().map(|(_, claim)| Ok(claim.has_written)).collect();
         if self.members.len() < CONFIRMING_MEMBERS {
-            return Ok(claim.has_written);
+            return Ok(as_claimed());
         }
-        let (writes, incarnation) = (claim.reply.writes, claim.reply.stamp.incarnation());
-        let Some((key, claimed)) = claim.evidence else {
-            self.confirm_with_most(&[claim.from], incarnation, deadline).await?;
-            return Ok(claim.has_written);
+        // Only a transaction that goes alone may have none.
+        let Some(evidence) = Option::<Vec<_>>::from_iter(claims.iter().map(|(_, claim)| claim.evidence)) else {
+            self.confirm_with_most(&[from], incarnation, deadline).await?;
+            return Ok(as_claimed());
         };
-        let operations = &[NOW, writes].map(|moment| read_revisions(&[Range::key(key)], moment)).concat();
+        let keys = &Vec::from_iter(evidence.iter().map(|(key, _)| Range::key(key)));
+        let operations = &[NOW, writes].map(|moment| read_revisions(keys, moment)).concat();
         let ask = |member| {
             unless_out_of_step(async move {
                 let reply = Endpoint::read(member, operations).await?;
+                let found = revisions(&reply.found).filter(|found| found.len() == 2 * keys.len());
                 let found =
-                    revisions(&reply.found).filter(|found| found.len() == 2).ok_or_else(|| member.damaged(false))?;
-                Ok((revision_of(&found[0]), revision_of(&found[1]), reply.stamp.incarnation() == incarnation))
+                    Vec::from_iter(found.ok_or_else(|| member.damaged(false))?.iter().map(|it| revision_of(it)));
+                Ok((found, reply.stamp.incarnation() == incarnation))
             })
         };
-        let second = self.members.ask_another(claim.from, deadline, ask).await?;
+        let second = self.members.ask_another(from, deadline, ask).await?;
         // A member that has skipped a write counts too few, and would be confirmed by the time before that write.
         let is_behind = incarnation == Some(before.incarnation) && writes < before.writes;
-        let is_ours =
-            |revision| transaction.proof.is_some_and(|proof| (&*proof.key, Some(proof.revision)) == (key, revision));
-        let has_written = match second.value {
-            Some((now, then, _)) if is_ours(now) || (then == claimed && claim.has_written) => true,
-            Some((_, then, is_same_catalog)) if then == claimed && is_same_catalog && !is_behind => false,
-            _ => {
-                self.members.take_next_pair(second.from);
-                return Err(dissent(claim.from, second.from));
+        let judge = |at: usize| {
+            let ((transaction, claim), (key, claimed)) = (&claims[at], evidence[at]);
+            let is_ours = |revision| {
+                transaction.proof.is_some_and(|proof| (&*proof.key, Some(proof.revision)) == (key, revision))
+            };
+            match second.value.as_ref().map(|(found, is_same)| (found[at], found[keys.len() + at], *is_same)) {
+                Some((now, then, _)) if is_ours(now) || (then == claimed && claim.has_written) => Ok(true),
+                Some((_, then, is_same_catalog)) if then == claimed && is_same_catalog && !is_behind => Ok(false),
+                _ => Err(dissent(from, second.from)),
             }
         };
-        self.confirm_with_most(&[claim.from, second.from], incarnation, deadline).await?;
-        Ok(has_written)
+        let outcomes = Vec::from_iter((0..claims.len()).map(judge));
+        if outcomes.iter().any(Result::is_err) {
+            self.members.take_next_pair(second.from);
+        }
+        if outcomes.iter().any(Result::is_ok) {
+            self.confirm_with_most(&[from, second.from], incarnation, deadline).await?;
+        }
+        Ok(outcomes)
     }
+}
+
+fn or_full(error: Unavailable) -> Unavailable {
+    if matches!(&error, Unavailable::NoQuorum(said) if said.contains(FULL)) { full() } else { error }
 }
 
 fn revision_of(found: &[Entry]) -> Option<Revision> {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use etcd_client::{Member, MemberAddOptions};
+use futures::future::select_ok;
 
 use super::{disk::Position, peers::Peers, report::Vote};
 use crate::etcd::endpoint::Endpoint;
@@ -67,4 +68,25 @@ impl Learner {
 
 fn number(peers: &Peers, member: &Member) -> Option<usize> {
     (0..peers.len()).find(|&number| member.peer_urls() == [peers.peer_url(number)])
+}
+
+/// For a member that is about to stop. Without a leader nothing is saved, and an election begins only after over a second.
+pub(super) async fn hand_over_lead(peers: &Peers) -> anyhow::Result<()> {
+    let own = peers.endpoint(peers.me);
+    let status = own.status().await?;
+    if status.header().is_some_and(|header| header.member_id() == status.leader()) {
+        // Only one that votes and has caught up answers a read.
+        let ask = |other| {
+            Box::pin(async move {
+                let member = peers.endpoint(other);
+                member.probe().await?;
+                anyhow::Ok(member.status().await?.header().context("it has no id")?.member_id())
+            })
+        };
+        ensure!(peers.len() > 1, "there is no other");
+        let (successor, _) = select_ok(peers.others().map(ask)).await?;
+        own.call(|mut etcd| async move { etcd.move_leader(successor).await }).await?;
+        tracing::info!("etcd member {}: has handed the lead over", own.address);
+    }
+    Ok(())
 }

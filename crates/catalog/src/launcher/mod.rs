@@ -28,7 +28,10 @@ use std::{net::SocketAddr, sync::Arc, sync::atomic::Ordering::Relaxed, time::Dur
 
 use anyhow::{bail, ensure};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::{Instant, sleep, timeout},
+};
 
 use self::{
     crashes::Crashes,
@@ -72,6 +75,7 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     }));
     let presence = Arc::<Presence>::default();
     let (router, bound) = (peers.router(report.clone(), presence.clone()), listener.local_addr()?);
+    let (mut terminate, own) = (signal(SignalKind::terminate())?, peers.clone());
     let mut launcher = Launcher {
         peers,
         bound,
@@ -87,6 +91,10 @@ pub(crate) async fn serve(options: &Options) -> anyhow::Result<()> {
     tokio::select! {
         outcome = http::serve(listener, options, router) => outcome,
         outcome = launcher.run() => outcome,
+        () = async {
+            terminate.recv().await;
+            let _ = timeout(PROBE_WITHIN, membership::hand_over_lead(&own)).await;
+        } => baton_host::crash::die_by(SignalKind::terminate().as_raw_value()),
     }
 }
 

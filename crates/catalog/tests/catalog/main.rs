@@ -14,6 +14,7 @@ mod outage;
 mod partition;
 mod rebuilt;
 mod restore;
+mod rush;
 mod slow;
 mod strangers;
 mod votes;

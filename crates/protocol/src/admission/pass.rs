@@ -66,8 +66,12 @@ impl Scheduler {
         }
     }
 
-    /// Where a run would go if it applied now. Nothing is reserved.
+    /// Where a run would go if it applied now. Nothing is reserved. In a rush that is not told, as others will have come
+    /// first, and the workers have better things to do than to plan for it in vain.
     pub fn foresee(&self, demand: &Demand, members: &[Member], absent: &BTreeSet<String>) -> Placement {
+        if self.runs.values().filter(|run| run.demand.is_brief()).count() > members.len() {
+            return Placement::new();
+        }
         let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
         for run in self.runs.values() {
             if let Some(Reservation { placement, coordinator, .. }) = run.reservation() {

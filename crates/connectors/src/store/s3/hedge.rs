@@ -19,6 +19,7 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 const MOST_SAVED: u64 = 16;
 /// For one read. Among a million reads, some stall twice.
 const MOST_REQUESTS: usize = 3;
+const LOGGED_DELAY: Duration = Duration::from_secs(1);
 
 static PERCENT: AtomicU64 = AtomicU64::new(0);
 
@@ -61,6 +62,10 @@ impl Hedger {
             }
         };
         let state = &mut *self.state.lock();
+        if began.elapsed() > LOGGED_DELAY {
+            let (took, requests, debt, has_room) = (began.elapsed(), requests.len() + 1, state.debt, has_room());
+            tracing::debug!(?took, ?wait, requests, debt, has_room, "the store has answered late");
+        }
         state.debt = state.debt.saturating_sub(self.percent);
         // One stall must not make the next look usual.
         state.usual_delay = (31 * state.usual_delay + began.elapsed().min(wait)) / 32;
