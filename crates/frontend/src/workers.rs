@@ -51,7 +51,11 @@ impl Worker {
         let mut epochs = executors.all();
         loop {
             let are_over = join_all(Vec::from_iter(epochs.iter().map(|epoch| epoch.stay(began)))).await;
-            if are_over.contains(&false) || began.elapsed() >= USUAL_STAY {
+            // A standby that outlasts its epoch is about to become the next, which may have this worker too.
+            let goes_on = |(epoch, is_over): (&Arc<Executor>, &bool)| {
+                !is_over && (!epoch.start.is_standby || !are_over.contains(&true))
+            };
+            if epochs.iter().zip(&are_over).any(goes_on) || began.elapsed() >= USUAL_STAY {
                 return;
             }
             sleep(ARRIVAL_TIME).await;

@@ -17,6 +17,9 @@ const LATE_FACTOR: u32 = 8;
 const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// So many second requests can be saved up. A worker begins with those, for the sake of its first small run.
 const MOST_SAVED: u64 = 16;
+/// Half of them are kept for reads that have waited so many times over. A busy machine makes many answers a little late, and
+/// those would leave nothing for one that has really stalled.
+const STALLED_FACTOR: u32 = 3;
 /// For one read. Among a million reads, some stall twice.
 const MOST_REQUESTS: usize = 3;
 const LOGGED_DELAY: Duration = Duration::from_secs(1);
@@ -57,7 +60,10 @@ impl Hedger {
         let outcome = loop {
             if let Ok(Some(outcome)) = timeout(wait, requests.next()).await {
                 break outcome;
-            } else if requests.len() < MOST_REQUESTS && has_room() && self.borrow() {
+            } else if requests.len() < MOST_REQUESTS
+                && has_room()
+                && self.borrow(began.elapsed() >= STALLED_FACTOR * wait)
+            {
                 requests.push(send());
             }
         };
@@ -72,9 +78,10 @@ impl Hedger {
         outcome
     }
 
-    fn borrow(&self) -> bool {
+    fn borrow(&self, has_stalled: bool) -> bool {
+        let most = if has_stalled { MOST_SAVED } else { MOST_SAVED / 2 };
         let debt = &mut self.state.lock().debt;
-        let may_borrow = self.percent > 0 && *debt + 100 <= 100 * MOST_SAVED;
+        let may_borrow = self.percent > 0 && *debt + 100 <= 100 * most;
         *debt += if may_borrow { 100 } else { 0 };
         may_borrow
     }
@@ -105,6 +112,12 @@ mod tests {
         assert_eq!(play(0, true, stalling).await, (5000, 1000));
         assert_eq!(play(5, false, stalling).await, (5000, 1000));
         assert_eq!(play(5, true, |number| if number < 2 { 5000 } else { 10 }).await, (210, 1002));
+        let crowded = |number| match number {
+            _ if number % 100 == 99 => 5000,
+            _ if number % 100 < 30 && number % 3 == 0 => 190,
+            _ => 1,
+        };
+        assert!(play(5, true, crowded).await.0 < 1000, "answers that are a little late leave room for stalls");
         assert!(play(5, true, |_| 2000).await.1 <= 1000 + MOST_SAVED + 1);
         assert!(play(5, true, |number| if number % 10 == 0 { 60_000 } else { 1 }).await.1 <= 1050 + MOST_SAVED);
     }
