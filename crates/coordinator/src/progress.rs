@@ -18,6 +18,9 @@ const PACE_LOOKS: usize = 12;
 /// A loop that stands still is taken to have used this part of its threads' time, and to need as much again. A job is
 /// measured only when it ends, and some never do.
 const STANDSTILL_DIVISOR: u32 = 8;
+/// A run's size is believed after so many looks at which the loop had moved. Other workers may have this part more.
+const SIZE_LOOKS: usize = 4;
+const MARGIN_DIVISOR: u64 = 4;
 /// About what an iteration takes beside its work.
 const ROUND_OF_MARKERS: Duration = Duration::from_millis(1);
 
@@ -28,6 +31,9 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
     // When the loop was seen to have moved, and the version that was then complete.
     let (mut moves, mut newest) = (VecDeque::new(), (began, start.first - 1));
     let mut stretch_from = if guess.horizon == Horizon::Batch { newest.1 } else { 0 };
+    // A stream's next batch may have any size. A run that has lacked room has been told what it needs.
+    let has_steady_size = guess.horizon != Horizon::Batch && lease.record().needed_bytes.is_none();
+    let mut most_bytes = 0;
     loop {
         sleep(began.elapsed().clamp(FIRST_GAP, RENEWAL_GAP)).await;
         let complete = loop_end.ledger.peek(|ledger| ledger.complete_through());
@@ -45,6 +51,14 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
             ..guess.after(complete.saturating_sub(stretch_from), iterations.saturating_sub(complete))
         };
         lease.reservation.note_work(work);
+        if has_steady_size && !moves.is_empty() {
+            most_bytes = executor.needed_bytes().max(most_bytes);
+            if moves.len() >= SIZE_LOOKS {
+                lease
+                    .reservation
+                    .note_size((most_bytes + most_bytes / MARGIN_DIVISOR) * start.worker_group.len() as u64);
+            }
+        }
         let outlook = lease.reservation.outlook();
         executor.set_backlog(outlook.backlog);
 

@@ -123,6 +123,14 @@ impl Reservation {
         self.0.update(|lease| lease.application.demand.work = work);
     }
 
+    /// And how much memory it takes. The most counts.
+    pub fn note_size(&self, bytes: u64) {
+        self.0.update(|lease| {
+            let measured = &mut lease.application.demand.measured_bytes;
+            *measured = Some(bytes).max(*measured);
+        });
+    }
+
     /// And whether an admin has let it go first.
     pub fn note_priority(&self, has_priority: bool) {
         self.0.update(|lease| lease.application.demand.has_priority = has_priority);

@@ -33,6 +33,7 @@ pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, membe
         workers: workers(request, summary.rows, tuning),
         work: summary.work,
         has_priority: false,
+        measured_bytes: None,
     };
     suited_to(members, request, demand)
 }
@@ -48,6 +49,7 @@ pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members
         workers: workers(request, rows, tuning),
         work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
         has_priority: false,
+        measured_bytes: None,
     };
     suited_to(members, request, demand)
 }

@@ -62,6 +62,9 @@ pub struct Demand {
     /// What it has left to do.
     #[serde(default)]
     pub work: Work,
+    /// What its loop has been seen to take on all workers together, with a margin.
+    #[serde(default)]
+    pub measured_bytes: Option<u64>,
     /// Whether an admin has let it go before other runs.
     #[serde(default)]
     pub has_priority: bool,

@@ -128,10 +128,12 @@ impl<'a> Occupancy<'a> {
         let rate = |positions: Vec<usize>| {
             let placement = Vec::from_iter(positions.iter().map(|&position| self.members[position].name.clone()));
             let (keys, threads) = (cache_keys(demand, &placement), self.threads(&positions));
-            let cold = keys.iter().filter(|key| !self.counted.contains(key) && !is_cached(key)).count();
+            let is_warm = |key: &Digest| self.counted.contains(key) || is_cached(key);
+            let cold = keys.iter().filter(|key| !is_warm(key)).count();
             // Twice the time to prepare, if all is cold, as one more copy also pushes others out of the caches.
             let warming = demand.work.preparing.as_secs_f64() * cold as f64 / threads as f64;
             let seconds = demand.work.time_on(threads).as_secs_f64();
+            let spared = if is_warm(&keys[1]) { demand.work.preparing.as_secs_f64() / threads as f64 } else { 0.0 };
             let (mut choice, mut cost, mut fullness) = (Choice { placement, ..Choice::default() }, 0.0, (0, 0));
             for &position in &positions {
                 let Worker { transient, lasting, ref shares, .. } = self.workers[position];
@@ -148,7 +150,9 @@ impl<'a> Occupancy<'a> {
                 choice.is_large |= bytes > room / HEADROOM_DIVISOR;
                 fullness = fullness.max((passed_bytes, taken_bytes + other_bytes));
                 // Squared, as a run goes at the pace of its slowest worker.
-                cost += self.cost(position, seconds, warming).powi(2);
+                // A slow worker does not slow down what it is spared, and must not drive a run from its tables for that.
+                let undue = spared * (self.workers[position].slowness - FAST) as f64;
+                cost += (self.cost(position, seconds, warming) - undue).powi(2);
             }
             ((choice.lacks_room.then_some(fullness), cost, cold), choice)
         };
@@ -242,5 +246,7 @@ impl Demand {
 
 fn bytes_each(demand: &Demand, workers: usize, is_shared: bool) -> u64 {
     let tables = demand.bytes / workers.max(1) as u64;
-    LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR).saturating_add(if is_shared { 0 } else { tables })
+    let guess = LEAST_WORKING_BYTES.max(tables / WORKING_DIVISOR).saturating_add(if is_shared { 0 } else { tables });
+    // The guess goes by rows alone, and may be several times too high. One that is too low shows as a lack of room.
+    demand.measured_bytes.map_or(guess, |bytes| guess.min(LEAST_WORKING_BYTES.max(bytes / workers.max(1) as u64)))
 }

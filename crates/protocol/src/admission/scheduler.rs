@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    Application, Outlook, Place, Policy, RENEWAL_GAP, Standing, Verdict,
+    Application, Demand, Outlook, Place, Policy, RENEWAL_GAP, Standing, Verdict,
     queue::note_backlogs,
     reconciliation::Reconciliation,
     run::{Reservation, Run, State, Wait},
@@ -17,6 +17,7 @@ use crate::{Digest, Epoch, checkpoint::RunKey};
 /// A run that is not heard of for this long may have lost its coordinator. After twice as long it is forgotten.
 const LEASE: Duration = RENEWAL_GAP.saturating_mul(3);
 const MAX_CACHE_KEYS: usize = 8192;
+const MAX_SIZES: usize = 1024;
 
 /// See [the module](super).
 #[derive(Debug)]
@@ -27,6 +28,8 @@ pub struct Scheduler {
     pub(super) promise: Option<(RunKey, Duration)>,
     /// What placements have made, and probably still have in their caches; and when it was last in use.
     pub(super) cached: BTreeMap<Digest, Duration>,
+    /// The [`Demand::measured_bytes`] of the last run with these tables, data and width.
+    sizes: BTreeMap<(Digest, Digest, usize), u64>,
     pub(super) reconciliation: Reconciliation,
     pub(super) speed_probes: SpeedProbes,
 }
@@ -34,8 +37,8 @@ pub struct Scheduler {
 impl Scheduler {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
-        let (runs, promise, cached, reconciliation, speed_probes) = Default::default();
-        Self { policy, runs, promise, cached, reconciliation, speed_probes }
+        let (runs, promise, cached, sizes, reconciliation, speed_probes) = Default::default();
+        Self { policy, runs, promise, cached, sizes, reconciliation, speed_probes }
     }
 
     /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.
@@ -52,7 +55,8 @@ impl Scheduler {
 
     /// Gives whether it is news, so that [`Scheduler::admit`] may now decide otherwise.
     pub fn hear(&mut self, now: Duration, application: Application) -> bool {
-        let Application { run, epoch, from, demand, standing } = application;
+        let Application { run, epoch, from, mut demand, standing } = application;
+        self.complete_size(&mut demand);
         let known = match self.runs.remove(&run) {
             Some(newer) if newer.epoch > epoch => return self.runs.insert(run, newer).is_some(),
             known => known,
@@ -157,6 +161,18 @@ impl Scheduler {
     /// Whether it knows of no run.
     pub fn is_idle(&self) -> bool {
         self.runs.is_empty()
+    }
+
+    /// A run that has not been measured is taken to be like the last one with its tables.
+    fn complete_size(&mut self, demand: &mut Demand) {
+        let key = (demand.tables, demand.data, demand.workers);
+        match demand.measured_bytes {
+            Some(bytes) if self.sizes.insert(key, bytes).is_none() && self.sizes.len() > MAX_SIZES => {
+                self.sizes.pop_first();
+            }
+            Some(_) => {}
+            None => demand.measured_bytes = self.sizes.get(&key).copied(),
+        }
     }
 
     /// Gives whether that is news.

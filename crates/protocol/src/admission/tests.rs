@@ -65,7 +65,16 @@ impl Hall {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
         let half = Duration::from_millis(500) * (bytes / MIB) as u32;
         let work = Work { preparing: half, iteration: half, iterations: 1, horizon: self.horizon };
-        let demand = Demand { analyst: id[..1].into(), data, tables: data, bytes, workers, work, has_priority: false };
+        let demand = Demand {
+            analyst: id[..1].into(),
+            data,
+            tables: data,
+            bytes,
+            workers,
+            work,
+            has_priority: false,
+            measured_bytes: None,
+        };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.catalog.insert(run.clone());
         self.runs.insert(id.into(), (Application { run, epoch: 1, from: "w000".into(), demand, standing }, self.now));
@@ -582,6 +591,7 @@ fn a_placement_is_foreseen_from_the_data_alone() {
             workers: 2,
             work,
             has_priority: false,
+            measured_bytes: None,
         };
         let foreseen = hall.scheduler.foresee(&guess, &hall.members, &hall.absent);
         assert!(hall.scheduler.is_idle());
@@ -603,7 +613,16 @@ fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements
     let (data, work) = (Digest(7), Work { horizon: Horizon::Endless, ..Work::default() });
     let ring = WorkerRing::new(
         &members,
-        &Demand { analyst: "a".into(), data, tables: data, bytes: 0, workers: 2, work, has_priority: false },
+        &Demand {
+            analyst: "a".into(),
+            data,
+            tables: data,
+            bytes: 0,
+            workers: 2,
+            work,
+            has_priority: false,
+            measured_bytes: None,
+        },
     );
     for (width, most_machines) in [(2, 2), (14, 4), (110, 16)] {
         let cut = |dead: usize| ring.placements(Vec::from_iter(0..400), width, |worker| worker / 8 != dead);
@@ -633,4 +652,36 @@ fn a_run_with_priority_is_admitted_and_served_first_and_yields_to_no_other() {
     hall.submit("d", 4, 5, 2);
     hall.wait(300);
     assert_eq!((hall.served(), hall.yields), ("c d".into(), 1));
+}
+
+#[test]
+fn a_run_that_proves_smaller_than_its_guess_lets_others_in_and_so_does_the_next_of_its_kind() {
+    let mut hall = Hall::new(2);
+    hall.submit("a", 1, 200, 2);
+    hall.submit("b", 2, 200, 2);
+    assert_eq!(hall.queue(), "b");
+    hall.runs.get_mut("a").unwrap().0.demand.measured_bytes = Some(2 * 20 * MIB);
+    hall.wait(1);
+    assert_eq!((&*hall.running(), hall.yields), ("a b", 0));
+    hall.end("a");
+    hall.submit("c", 1, 200, 2);
+    hall.submit("d", 3, 200, 2);
+    assert_eq!((&*hall.running(), &*hall.queue()), ("b c", "d"));
+}
+
+#[test]
+fn a_run_leaves_its_tables_on_a_slow_worker_only_if_that_repays_making_them_again() {
+    for (slowness, stays) in [(2.5, true), (4.0, false)] {
+        let mut hall = Hall::new(20);
+        hall.submit("a", 1, 1, 2);
+        hall.wait(1);
+        let home = hall.worker_group("a").unwrap();
+        hall.end("a");
+        for Member { name, .. } in &hall.members {
+            let factor = if home.contains(name) { slowness } else { 1.0 };
+            hall.scheduler.note_speed_probe(name.clone(), Duration::from_micros(100).mul_f64(factor));
+        }
+        hall.submit("b", 1, 1, 2);
+        assert_eq!(hall.worker_group("b").unwrap() == home, stays, "{slowness}");
+    }
 }

@@ -115,6 +115,13 @@ impl Executor {
         self.executors.neighbours.note(self.start.crash_scope.tag, bytes);
     }
 
+    /// About how much of this worker's memory the run needs just now.
+    pub fn needed_bytes(&self) -> u64 {
+        let (tables, charged) = (self.tables.bytes(), self.account.bytes() as u64);
+        // The account has paid for the tables too, unless they were found in the cache.
+        tables + self.allowance.0.load(Relaxed).max(charged.checked_sub(tables).unwrap_or(charged))
+    }
+
     /// Has the epoch end if its account is stopped, even if all its work is waiting then.
     pub(super) fn report_shortage(self: &Arc<Self>) {
         let executor = Arc::downgrade(self);

@@ -63,6 +63,15 @@ impl Tables {
         memory.buffer_of(coded, bytes, *keeping)
     }
 
+    /// What they would take if all were in memory.
+    pub fn bytes(&self) -> u64 {
+        let bytes = |table: &Versions| {
+            let of_parts = |parts: &Parts| parts.iter().map(|part| part.bytes() as u64).sum::<u64>();
+            table.parts.peek(|versions| versions.values().map(of_parts).sum::<u64>()) * table.keeping.weight
+        };
+        self.tables.iter().map(bytes).sum()
+    }
+
     pub fn with_role(&self, role: Role) -> Option<TableId> {
         self.tables.iter().position(|table| table.role == role)
     }

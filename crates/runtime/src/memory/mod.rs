@@ -51,7 +51,7 @@ pub(crate) struct Keeping {
     /// They stay in memory while the tables' budget is no fuller than this.
     up_to_percent: u64,
     /// Each of their bytes counts so many times.
-    weight: u64,
+    pub weight: u64,
 }
 
 impl Keeping {
