@@ -142,6 +142,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [fixed-costs](fixed-costs.md): A tiny run waits for the catalog and for planning, and a small iteration has a flat profile. Both miss their aims.
 - [small-beside-giants](small-beside-giants.md): One machine for a brief run; memory that short runs never wait for; a bound on clients' searches.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
+- [a-rush-of-tiny-runs](a-rush-of-tiny-runs.md): Calls of the catalog share requests, so throughput no longer falls under overload. It is still far from its aim.
+- [the-slowest-small-runs](the-slowest-small-runs.md): Stalled reads, elections and slow machines make the tail; runs count for their measured memory.
 - [replacing-machines](replacing-machines.md): A stopped worker retires once the fleet has its size without it; how a slow one shows; priority.
 - [the-days-benchmark](the-days-benchmark.md): How `bench/day` finds the time alone, the right answer and the offered load, and where it is kind.
 - [a-day-on-a-fleet](a-day-on-a-fleet.md): The day and the wide runs on 400 workers: what was measured, what was mended, and what still misses.

@@ -124,6 +124,16 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_schedul
             office.check(id)
 
 
+def test_a_run_that_takes_less_than_was_guessed_need_not_yield_to_the_next(tmp_path):
+    """Each is guessed at two thirds of a worker, and reads only two narrow columns."""
+    with Cluster(tmp_path / "cluster", 2, "--memory", "272MiB", threads=1) as cluster:
+        office = Office(cluster, tmp_path, None)
+        office.submit("long", "ann", iterations=ENDLESS, data="synthetic:claims=2700000,seed=1")
+        office.submit("next", "bob", iterations=ENDLESS, data="synthetic:claims=2700000,seed=2")
+        cluster.wait_for_version("next", 1)
+        assert [cluster.status("long")[key] for key in ("phase", "epoch")] == ["running", 1]
+
+
 def test_a_short_run_passes_endless_ones_and_each_says_when_it_will_end(tmp_path):
     with Cluster(tmp_path / "cluster", 2, "--memory", "2GiB") as cluster:
         office, endless = Office(cluster, tmp_path, "synthetic:claims=2000000"), ["a", "b", "c", "d"]

@@ -57,9 +57,14 @@ pub struct Load {
 impl Load {
     /// Returns once there is something to lose.
     pub async fn start(cluster: &Cluster) -> Load {
+        Self::through((0..WRITERS).map(|_| cluster.client()).collect()).await
+    }
+
+    /// The same, with a writer for each of these.
+    pub async fn through(clients: Vec<Arc<dyn Catalog>>) -> Load {
         let mut load = Load { record: Arc::default(), writers: JoinSet::new() };
-        for _ in 0..WRITERS {
-            let (record, catalog) = (load.record.clone(), cluster.client());
+        for catalog in clients {
+            let record = load.record.clone();
             load.writers.spawn(async move {
                 loop {
                     append(&*catalog, &record, rand::random_range(0..LISTS)).await;

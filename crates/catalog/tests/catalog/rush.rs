@@ -4,7 +4,10 @@ use baton_catalog::{Catalog, Range, Write};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::cluster::{Cluster, put, until};
+use crate::{
+    cluster::{Cluster, put, until},
+    load::Load,
+};
 
 const CALLERS: usize = 60;
 
@@ -43,6 +46,18 @@ async fn each_call_has_its_own_outcome_and_a_full_etcd_takes_none() {
     let alarm = json!({ "action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1 });
     until("etcd is full", async || cluster.call(0, "maintenance/alarm", alarm.clone()).await).await;
     assert_eq!(race(&*client, 5).await, (0, CALLERS));
+}
+
+#[tokio::test]
+async fn shared_requests_lose_and_repeat_nothing_while_members_die() {
+    let mut cluster = Cluster::etcd(3).await;
+    let mut load = Load::through(vec![cluster.client(); 16]).await;
+    for member in 0..3 {
+        cluster.kill(&[member]).await;
+        load.advances().await;
+        cluster.start_all().await;
+    }
+    load.finish(&cluster, 3).await;
 }
 
 #[tokio::test]
