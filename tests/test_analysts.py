@@ -125,8 +125,8 @@ def test_what_does_not_fit_is_queued_in_turns_and_the_queue_outlives_its_schedul
 
 
 def test_a_run_that_takes_less_than_was_guessed_need_not_yield_to_the_next(tmp_path):
-    """Each is guessed at two thirds of a worker, and reads only two narrow columns."""
-    with Cluster(tmp_path / "cluster", 2, "--memory", "272MiB", threads=1) as cluster:
+    """Each is guessed at half of a worker's room for tables, and reads only two narrow columns."""
+    with Cluster(tmp_path / "cluster", 2, "--memory", "320MiB", threads=1) as cluster:
         office = Office(cluster, tmp_path, None)
         office.submit("long", "ann", iterations=ENDLESS, data="synthetic:claims=2700000,seed=1")
         office.submit("next", "bob", iterations=ENDLESS, data="synthetic:claims=2700000,seed=2")
