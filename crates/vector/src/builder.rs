@@ -73,6 +73,7 @@ pub(crate) struct Node {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum InputKind {
     Rows(Format),
+    Runs,
     Table { is_small: bool },
 }
 
@@ -146,6 +147,11 @@ impl Builder {
         self.node(Kind::Load(self.add_input(InputKind::Rows(format)), format), &[])
     }
 
+    /// The same, if that has [runs](crate::Input::Runs) of words.
+    pub fn runs(&self) -> Value<'_> {
+        self.node(Kind::Load(self.add_input(InputKind::Runs), Format::Words), &[])
+    }
+
     /// Makes the next input a table, and gives its number for [`Value::look_up`].
     pub fn table(&self, is_small: bool) -> u32 {
         self.add_input(InputKind::Table { is_small })
@@ -204,6 +210,7 @@ impl Builder {
             (_, Some(a), Some(b), Some(c)) => self.word(op.apply(a, b, c)),
             (Op::And, _, TRUE, _) | (Op::Or | Op::Xor, _, FALSE, _) => a,
             (Op::And | Op::AndNot, _, FALSE, _) | (Op::Or, _, TRUE, _) | (Op::AndNot, FALSE, ..) => b,
+            (Op::Multiply, _, Some(factor), _) if factor == 1f64.to_bits() => a,
             (Op::AndNot, TRUE, ..) => self.word(0),
             (Op::And | Op::Or | Op::Min | Op::Max, ..) if a == b => a,
             (Op::Select, TRUE, ..) => b,

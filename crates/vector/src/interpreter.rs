@@ -77,7 +77,7 @@ impl Interpreted {
             for &(action, own, operands) in &self.code {
                 let (own, [a, b, c]) = (&mut (*strips.add(own)).0, operands.map(|strip| &(*strips.add(strip)).0));
                 match action {
-                    Action::Load(place, format) => {
+                    Action::Load(place, format) | Action::Convert(place, format) => {
                         let at = places[place].at.add(first / 8 * format as usize);
                         match format {
                             Format::Bits => {
@@ -88,6 +88,9 @@ impl Interpreted {
                             Format::I16 => widen::<i16>(own, at),
                             Format::I32 => widen::<i32>(own, at),
                             Format::Words => widen::<i64>(own, at),
+                        }
+                        if matches!(action, Action::Convert(..)) {
+                            own.iter_mut().for_each(|word| *word = Op::FromInt.apply(*word, 0, 0));
                         }
                     }
                     Action::Gather(place, _) => {

@@ -10,12 +10,14 @@
 //! | `builder` | the graph, in which equal values are one and constants are folded |
 //! | `quotients` | division by multiplying |
 //! | `program` | the graph as lists of instructions |
+//! | `chains` | where such a list is cut into several loops |
 //! | `interpreter`, `x86` | the two ways to run such a list |
 //! | `run` | a batch, tile by tile |
 //!
 //! This crate knows nothing of SQL, NULLs or columns. See journal/vector-programs.md.
 
 mod builder;
+mod chains;
 mod interpreter;
 mod op;
 mod program;

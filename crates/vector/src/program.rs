@@ -8,6 +8,7 @@ use hashbrown::HashMap;
 use crate::{
     Builder, Format, Kernel, Op,
     builder::{Graph, InputKind, Kind, NodeId, OutputKind},
+    chains,
     interpreter::Interpreted,
 };
 
@@ -28,6 +29,8 @@ pub(crate) type Place = usize;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Action {
     Load(Place, Format),
+    /// Narrow integers, as floats.
+    Convert(Place, Format),
     /// From a table, which may be small.
     Gather(Place, bool),
     Apply(Op),
@@ -95,8 +98,10 @@ impl Builder {
         let uniform_guards = uniform_guards.into_iter().map(|id| scheduler.uniform(id)).collect();
         let exported = graph.exported.iter().map(|&id| scheduler.uniform(id)).collect();
         let Scheduler { uniforms, outputs, .. } = scheduler;
+        let is_tile = graph.inputs.iter().map(|kind| *kind == InputKind::Runs);
+        let is_tile = Vec::from_iter(is_tile.chain(outputs.iter().map(|kind| *kind == OutputKind::Tile)));
         Program {
-            engine: Engine::new(&phases, backend, graph.inputs.len()),
+            engine: Engine::new(&phases, backend, &is_tile),
             failures: failures.into_iter().map(|output| graph.inputs.len() + output.0).collect(),
             is_hopeful: graph.quotients.has_hoped,
             parameters: graph.parameters as usize,
@@ -111,9 +116,9 @@ impl Builder {
 }
 
 impl Engine {
-    fn new(phases: &[Phase], _backend: Backend, _inputs: usize) -> Self {
+    fn new(phases: &[Phase], _backend: Backend, _is_tile: &[bool]) -> Self {
         #[cfg(target_arch = "x86_64")]
-        if let Some(compiled) = crate::x86::Compiled::new(phases, _backend, _inputs) {
+        if let Some(compiled) = crate::x86::Compiled::new(phases, _backend, _is_tile) {
             return Self::Compiled(compiled);
         }
         Self::Interpreted(phases.iter().map(|phase| Interpreted::new(&phase.code)).collect())
@@ -137,7 +142,8 @@ impl Program {
 
     /// How many operations and kernels a row takes.
     pub fn work(&self) -> usize {
-        let is_work = |it: &&Instruction| matches!(it.action, Action::Apply(_) | Action::Gather(..));
+        let is_work =
+            |it: &&Instruction| matches!(it.action, Action::Apply(_) | Action::Gather(..) | Action::Convert(..));
         self.phases.iter().map(|phase| phase.calls.len() + phase.code.iter().filter(is_work).count()).sum()
     }
 }
@@ -212,8 +218,13 @@ impl<'a> Scheduler<'a> {
             codes.push(code);
         }
         let stores = std::mem::take(&mut self.stores);
-        let phase = |((code, stores), calls)| Phase { code: with_stores(code, stores), calls };
-        codes.into_iter().zip(stores).zip(calls).map(phase).collect()
+        let mut phases = Vec::new();
+        for ((code, stores), calls) in codes.into_iter().zip(stores).zip(calls) {
+            let loops = chains::cut(with_stores(code, stores), || self.tile());
+            phases.extend(loops.into_iter().map(|code| Phase { code, calls: Vec::new() }));
+            phases.last_mut().expect("a phase has a loop").calls = calls;
+        }
+        phases
     }
 
     fn tile(&mut self) -> Place {
@@ -262,6 +273,12 @@ impl<'a> Scheduler<'a> {
             let (action, arguments) = match node.kind {
                 Kind::Load(input, format) => (Action::Load(input as Place, format), &[][..]),
                 _ if let Some(tile) = self.waiting(id) => (Action::Load(tile, Format::Words), &[][..]),
+                Kind::Apply(Op::FromInt)
+                    if let Kind::Load(input, format @ (Format::I8 | Format::I16 | Format::I32)) =
+                        graph.nodes[node.arguments[0] as usize].kind =>
+                {
+                    (Action::Convert(input as Place, format), &[][..])
+                }
                 Kind::Gather(input, is_small) => (Action::Gather(input as Place, is_small), &node.arguments[..]),
                 Kind::Apply(op) => (Action::Apply(op), &node.arguments[..]),
                 _ => unreachable!("it is uniform, or a call has left it in a tile"),
@@ -299,7 +316,7 @@ impl<'a> Scheduler<'a> {
 }
 
 /// Puts each store right after the instruction whose result it stores.
-fn with_stores(code: Vec<Instruction>, mut stores: Vec<(Operand, Action)>) -> Vec<Instruction> {
+pub(crate) fn with_stores(code: Vec<Instruction>, mut stores: Vec<(Operand, Action)>) -> Vec<Instruction> {
     stores.sort_by_key(|(operand, _)| if let Operand::Result(position) = operand { *position } else { usize::MAX });
     let (mut stores, mut all, mut moved) = (stores.into_iter().peekable(), Vec::new(), Vec::new());
     for (position, mut instruction) in code.into_iter().enumerate() {

@@ -4,13 +4,22 @@
 //! then exact, and by Markstein's theorem one correction with the rounded reciprocal gives the nearest. So the bits are
 //! those of a division, unless a step overflows or underflows. A **hopeful** program guards against that.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use hashbrown::HashMap;
 
-use crate::{Builder, Op, Value, builder::NodeId};
+use crate::{
+    Builder, Op, Value,
+    builder::{Kind, NodeId},
+};
 
 /// Within these, no step overflows, and none loses bits to an underflow.
 const DIVISORS: [f64; 2] = [1e-40, 1e40];
 const DIVIDENDS: [f64; 2] = [1e-220, 1e220];
+/// A sum of products of so many inputs and parameters within the limits of divisors is within those of dividends, or zero.
+const MOST_FACTORS: usize = 3;
+/// That is looked for in at most so many steps.
+const MOST_STEPS: usize = 16;
 /// If a divisor's last `n` bits are zero, no quotient is within `107 - n` bits of the middle between two floats. With so
 /// many, as a whole number mostly has, none needs a correction.
 const SHORT_ZEROS: u32 = 8;
@@ -22,8 +31,10 @@ pub(crate) struct Quotients {
     pub may_hope: bool,
     pub has_hoped: bool,
     known: HashMap<[NodeId; 2], NodeId>,
-    /// For each phase: just under the least size of a dividend that is not zero, and the greatest.
-    sizes: Vec<Option<[NodeId; 2]>>,
+    /// The inputs whose sizes are guarded.
+    guarded: BTreeSet<NodeId>,
+    /// For each phase, and for its dividends and their inputs: just under the least size but zero, and the greatest.
+    sizes: BTreeMap<(usize, bool), [NodeId; 2]>,
 }
 
 impl Builder {
@@ -36,8 +47,9 @@ impl Builder {
 
     pub(crate) fn guard_dividends(&self) {
         let sizes = std::mem::take(&mut self.0.borrow_mut().quotients.sizes);
-        for [least, greatest] in sizes.into_iter().flatten().map(|ids| ids.map(|id| self.at(id))) {
-            (least.zip(Op::Less, DIVIDENDS[0]) | greatest.zip(Op::NotAtMost, DIVIDENDS[1])).forbid();
+        for ((_, is_source), [least, greatest]) in sizes {
+            let limits = if is_source { DIVISORS } else { DIVIDENDS };
+            (self.at(least).zip(Op::Less, limits[0]) | self.at(greatest).zip(Op::NotAtMost, limits[1])).forbid();
         }
     }
 }
@@ -83,19 +95,60 @@ impl Value<'_> {
     }
 
     fn hope(self, divisor: Self, is_whole: bool) {
-        let (builder, phase) = (self.builder(), self.phase());
+        let builder = self.builder();
         (divisor.zip(Op::Less, DIVISORS[0]) | divisor.zip(Op::NotAtMost, DIVISORS[1])).forbid();
         builder.0.borrow_mut().quotients.has_hoped = true;
         if is_whole {
             return;
         }
-        let earlier = builder.0.borrow().quotients.sizes.get(phase).copied().flatten();
-        let [least, greatest] = earlier.map_or([builder.float(1.0); 2], |ids| ids.map(|id| builder.at(id)));
+        // The copies of an unrolled join share their inputs, so it is cheaper to guard those.
+        let (mut sources, mut steps) = (Vec::new(), 0);
+        let is_simple = self.factors(&mut sources, &mut steps).is_some_and(|factors| factors <= MOST_FACTORS);
+        let is_new =
+            |id: &&NodeId| !builder.at(**id).is_uniform() && !builder.0.borrow().quotients.guarded.contains(id);
+        if !is_simple || sources == [self.id] || sources.iter().filter(is_new).count() > 1 {
+            return self.guard_size(false);
+        }
+        for source in sources.into_iter().map(|id| builder.at(id)) {
+            if source.is_uniform() {
+                let is_outside = source.abs().zip(Op::Less, DIVISORS[0]) | source.abs().zip(Op::NotAtMost, DIVISORS[1]);
+                (is_outside & source.zip(Op::NotEqual, 0.0)).forbid();
+            } else if builder.0.borrow_mut().quotients.guarded.insert(source.id) {
+                source.guard_size(true);
+            }
+        }
+    }
+
+    /// If it is made of inputs and uniform values by adding and multiplying: the most factors of a product. It notes those
+    /// `sources` that are not integers.
+    fn factors(self, sources: &mut Vec<NodeId>, steps: &mut usize) -> Option<usize> {
+        let (kind, arguments) = {
+            let node = &self.builder().0.borrow().nodes[self.id as usize];
+            (node.kind, Vec::from_iter(node.arguments.iter().map(|&id| self.builder().at(id))))
+        };
+        *steps = Some(*steps + 1).filter(|steps| *steps <= MOST_STEPS)?;
+        let mut of = |at: usize| arguments[at].factors(sources, steps);
+        match kind {
+            _ if self.is_uniform() || matches!(kind, Kind::Load(..) | Kind::Gather(..)) => {
+                sources.extend((!sources.contains(&self.id)).then_some(self.id));
+                Some(1)
+            }
+            Kind::Apply(Op::FromInt) => Some(1),
+            Kind::Apply(Op::Add | Op::Subtract) => Some(of(0)?.max(of(1)?)),
+            Kind::Apply(Op::Multiply) => Some(of(0)? + of(1)?),
+            Kind::Apply(Op::And) if arguments[1].as_word() == Some(u64::MAX >> 1) => of(0),
+            _ => None,
+        }
+    }
+
+    /// Has it be zero, or within the limits of dividends, or of divisors if it `is_source`.
+    fn guard_size(self, is_source: bool) {
+        let (builder, key) = (self.builder(), (self.phase(), is_source));
+        let earlier = builder.0.borrow().quotients.sizes.get(&key).copied();
         // The bits before those of zero are a NaN, which these pass over.
+        let [least, greatest] = earlier.map_or([builder.float(1.0); 2], |ids| ids.map(|id| builder.at(id)));
         let own =
             [self.abs().zip(Op::SubtractInts, builder.word(1)).zip(Op::Min, least), self.abs().zip(Op::Max, greatest)];
-        let sizes = &mut builder.0.borrow_mut().quotients.sizes;
-        sizes.resize(sizes.len().max(phase + 1), None);
-        sizes[phase] = Some(own.map(|value| value.id));
+        builder.0.borrow_mut().quotients.sizes.insert(key, own.map(|value| value.id));
     }
 }

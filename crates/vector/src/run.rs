@@ -10,6 +10,8 @@ use crate::{
 
 /// With fewer rows, starting each phase and each sum costs more. With more, reading memory no longer overlaps with them.
 const TILE_ROWS: usize = 256;
+/// Each place has a tile of its own. The further line keeps the same rows of two from looking alike to the processor.
+pub(crate) const TILE_BYTES: usize = 8 * TILE_ROWS + 64;
 /// A phase takes whole multiples of so many rows.
 pub(crate) const STRIP_ROWS: usize = 64;
 
@@ -32,7 +34,7 @@ pub(crate) struct Address {
 pub enum Input<'a> {
     /// All rows, in the input's [`Format`].
     Rows(&'a [u8]),
-    /// In place of [`Format::Words`]: the value of each run of rows, and where each starts and the last ends.
+    /// The value of each run of rows, and where each starts and the last ends.
     Runs(&'a [f64], &'a [u32]),
     /// At least one row.
     Table(&'a [f64]),
@@ -43,8 +45,9 @@ pub enum Input<'a> {
 pub struct Workspace {
     uniforms: Vec<u64>,
     /// The same, as the machine code wants them.
-    repeated: Vec<u64>,
-    /// A tile for each place that needs one, and then what the engine needs.
+    #[cfg(target_arch = "x86_64")]
+    repeated: Vec<crate::x86::Repeated>,
+    /// A tile for each place, and then what the engine needs.
     strips: Vec<Strip>,
     /// The outputs that have all rows.
     written: Vec<Vec<u64>>,
@@ -60,6 +63,7 @@ pub struct Tiles<'a> {
 
 impl Tiles<'_> {
     /// The rows of what [`Value::to_tiles`](crate::Value::to_tiles) has named.
+    #[inline]
     pub fn get(&self, output: Output) -> &[f64] {
         assert!(self.program.outputs[output.0] == OutputKind::Tile);
         let at = self.places[self.program.inputs.len() + output.0].at;
@@ -104,52 +108,56 @@ impl Workspace {
     /// the guards. If not, it stops at the tile that has failed.
     pub fn run(&mut self, program: &Program, inputs: &[Input], rows: usize, mut each_tile: impl FnMut(&Tiles)) -> bool {
         assert!(inputs.len() == program.inputs.len() && self.uniforms.len() == program.uniforms.len());
-        let tile_rows = TILE_ROWS.min(rows.next_multiple_of(STRIP_ROWS));
-        let (tiles, engine_strips) = self.prepare(program, inputs, rows, tile_rows);
-        let mut places = tiles.clone();
-        // For an input of runs: the latest run, and how many rows of the tile are known to have its value.
-        let mut runs = vec![(0, 0); inputs.len()];
-        for first in (0..rows).step_by(tile_rows.max(1)) {
-            let own = first..rows.min(first + tile_rows);
+        let (mut places, strips) = self.prepare(program, inputs, rows);
+        let tile = |place: usize, rows: usize| {
+            // SAFETY: each place has a tile of its own, to which there is no other reference.
+            unsafe { std::slice::from_raw_parts_mut(strips.cast::<u8>().add(place * TILE_BYTES).cast::<u64>(), rows) }
+        };
+        // For each place that has all rows, the bytes of a tile. For each input of runs, the latest run, and how many rows of
+        // its tile are known to have that value.
+        let (mut steps, mut runs) = (Vec::new(), Vec::new());
+        for (place, (input, kind)) in inputs.iter().zip(&program.inputs).enumerate() {
+            match (*input, *kind) {
+                (Input::Rows(bytes), InputKind::Rows(format)) => {
+                    places[place].at = bytes[..(rows * format as usize).div_ceil(8)].as_ptr().cast_mut();
+                    steps.push((place, TILE_ROWS / 8 * format as usize));
+                }
+                (Input::Runs(values, starts), InputKind::Runs) => runs.push((place, values, starts, (0, 0))),
+                (Input::Table(values), InputKind::Table { is_small }) => {
+                    places[place].last = u32::try_from(values.len().wrapping_sub(1)).expect("a table has a row").into();
+                    if is_small {
+                        let (copy, rest) = tile(place, SMALL_TABLE_ROWS).split_at_mut(values.len());
+                        copy.iter_mut().zip(values).for_each(|(word, value)| *word = value.to_bits());
+                        rest.fill(0);
+                    } else {
+                        places[place].at = values.as_ptr().cast_mut().cast();
+                    }
+                }
+                _ => panic!("an input is not of its kind"),
+            }
+        }
+        let written = (inputs.len()..).zip(&program.outputs).filter(|(_, kind)| **kind != OutputKind::Tile);
+        steps.extend(written.map(|(place, kind)| (place, 8 * words_of(*kind, TILE_ROWS))));
+        for first in (0..rows).step_by(TILE_ROWS) {
+            let own = first..rows.min(first + TILE_ROWS);
             let padded = own.len().next_multiple_of(STRIP_ROWS);
-            for (place, (input, kind)) in inputs.iter().zip(&program.inputs).enumerate() {
-                // SAFETY: each input has a tile of its own, of `tile_rows` words.
-                let tile = unsafe { std::slice::from_raw_parts_mut(tiles[place].at.cast::<u64>(), padded) };
-                match (*input, *kind) {
-                    (Input::Rows(bytes), InputKind::Rows(format)) => {
-                        let bytes = &bytes[first / 8 * format as usize..(own.end * format as usize).div_ceil(8)];
-                        places[place].at = if padded == own.len() {
-                            bytes.as_ptr().cast_mut()
-                        } else {
-                            pad(bytes, format, own.len(), tile)
-                        };
-                    }
-                    (Input::Runs(values, starts), InputKind::Rows(Format::Words)) => {
-                        fill_runs(values, starts, &own, &mut runs[place], tile)
-                    }
-                    (Input::Table(values), InputKind::Table { is_small }) if first == 0 => {
-                        let last = u32::try_from(values.len().wrapping_sub(1)).expect("a table has a row").into();
-                        places[place] = Address { at: values.as_ptr().cast_mut().cast(), last };
-                        if is_small {
-                            tile[..SMALL_TABLE_ROWS].fill(0);
-                            assert!(values.len() <= SMALL_TABLE_ROWS);
-                            tile.iter_mut().zip(values).for_each(|(word, value)| *word = value.to_bits());
-                            places[place].at = tile.as_mut_ptr().cast();
-                        }
-                    }
-                    (Input::Table(_), InputKind::Table { .. }) => {}
-                    _ => panic!("an input is not of its kind"),
+            for (place, values, starts, latest) in &mut runs {
+                // Within a long run the tile stays as it is.
+                if own.end > starts[latest.0 + 1] as usize || latest.1 < padded {
+                    fill_runs(values, starts, &own, latest, tile(*place, padded));
                 }
             }
-            for (place, kind) in (inputs.len()..).zip(&program.outputs) {
-                let offset = [(OutputKind::Words, 8 * first), (OutputKind::Bits, first / 8)];
-                if let Some((_, bytes)) = offset.iter().find(|(other, _)| other == kind) {
-                    places[place].at = tiles[place].at.wrapping_add(*bytes);
+            if padded > own.len() {
+                for (place, (input, kind)) in inputs.iter().zip(&program.inputs).enumerate() {
+                    if let (Input::Rows(bytes), InputKind::Rows(format)) = (*input, *kind) {
+                        let bytes = &bytes[first / 8 * format as usize..(rows * format as usize).div_ceil(8)];
+                        places[place].at = pad(bytes, format, own.len(), tile(place, padded));
+                    }
                 }
             }
             // SAFETY: each place has `padded` rows. A phase reads a tile only after an earlier one has written it.
             unsafe {
-                self.run_tile(program, &places, padded, engine_strips);
+                self.run_tile(program, &places, padded, strips);
                 for &place in &program.failures {
                     let words = std::slice::from_raw_parts(places[place].at.cast::<u64>(), padded / 64);
                     if words.iter().any(|word| *word != 0) {
@@ -158,6 +166,7 @@ impl Workspace {
                 }
             }
             each_tile(&Tiles { rows: own, program, places: &places });
+            steps.iter().for_each(|&(place, bytes)| places[place].at = places[place].at.wrapping_add(bytes));
         }
         for (words, kind) in self.written.iter_mut().zip(&program.outputs) {
             // SAFETY: all rows have been stored.
@@ -166,14 +175,8 @@ impl Workspace {
         true
     }
 
-    /// Makes room. Gives the start of each place's own memory, and the strips that are left for the engine.
-    fn prepare(
-        &mut self,
-        program: &Program,
-        inputs: &[Input],
-        rows: usize,
-        tile_rows: usize,
-    ) -> (Vec<Address>, *mut [Strip]) {
+    /// Makes room. Gives the start of each place's own memory, and all strips.
+    fn prepare(&mut self, program: &Program, inputs: &[Input], rows: usize) -> (Vec<Address>, *mut [Strip]) {
         let engine_strips = match &program.engine {
             Engine::Interpreted(phases) => phases.iter().map(|phase| phase.strips).max().unwrap_or(0),
             #[cfg(target_arch = "x86_64")]
@@ -182,30 +185,35 @@ impl Workspace {
                 compiled.spill_bytes.div_ceil(size_of::<Strip>())
             }
         };
-        let tiles = inputs.len() + program.outputs.iter().filter(|kind| **kind == OutputKind::Tile).count();
-        let strips = tiles * tile_rows / STRIP_ROWS;
-        self.strips.resize(self.strips.len().max(strips + engine_strips), ZEROS);
-        let start = self.strips.as_mut_ptr();
-        let mut tiles = (0..).map(|tile| start.wrapping_add(tile * tile_rows / STRIP_ROWS).cast::<u8>());
-        let mut places = Vec::from_iter(tiles.by_ref().take(inputs.len()));
+        let count = inputs.len() + program.outputs.len();
+        self.strips.resize(self.strips.len().max(tile_strips(count) + engine_strips), ZEROS);
+        let strips = std::ptr::from_mut(&mut self.strips[..]);
+        let tile = |place: usize| Address { at: strips.cast::<u8>().wrapping_add(place * TILE_BYTES), last: 0 };
+        let mut places = Vec::from_iter((0..count).map(tile));
         self.written.resize(program.outputs.len(), Vec::new());
-        for (words, &kind) in self.written.iter_mut().zip(&program.outputs) {
+        for ((words, &kind), place) in self.written.iter_mut().zip(&program.outputs).zip(&mut places[inputs.len()..]) {
             words.clear();
             words.reserve_exact(words_of(kind, rows.next_multiple_of(STRIP_ROWS)));
-            places.extend(if kind == OutputKind::Tile { tiles.next() } else { Some(words.as_mut_ptr().cast()) });
+            if kind != OutputKind::Tile {
+                place.at = words.as_mut_ptr().cast();
+            }
         }
-        let places = places.into_iter().map(|at| Address { at, last: 0 }).collect();
-        (places, std::ptr::slice_from_raw_parts_mut(start.wrapping_add(strips), engine_strips))
+        (places, strips)
     }
 
     /// # Safety
     ///
-    /// Each place has so many `rows`, and `strips` are the engine's.
+    /// Each place has so many `rows`, and `strips` are the places' tiles and then the engine's.
+    #[inline]
     #[expect(unsafe_op_in_unsafe_fn, reason = "all of it rests on that promise")]
     unsafe fn run_tile(&self, program: &Program, places: &[Address], rows: usize, strips: *mut [Strip]) {
         for (number, phase) in program.phases.iter().enumerate() {
             match &program.engine {
-                Engine::Interpreted(phases) => phases[number].run(places, &self.uniforms, rows, &mut *strips),
+                Engine::Interpreted(phases) => {
+                    let first = tile_strips(places.len());
+                    let own = std::slice::from_raw_parts_mut(strips.cast::<Strip>().add(first), strips.len() - first);
+                    phases[number].run(places, &self.uniforms, rows, own)
+                }
                 #[cfg(target_arch = "x86_64")]
                 Engine::Compiled(compiled) => compiled.run(number, places, &self.repeated, rows, strips.cast()),
             }
@@ -215,6 +223,11 @@ impl Workspace {
             }
         }
     }
+}
+
+/// The strips that the tiles of so many places take.
+pub(crate) fn tile_strips(places: usize) -> usize {
+    (places * TILE_BYTES).div_ceil(size_of::<Strip>())
 }
 
 fn words_of(kind: OutputKind, rows: usize) -> usize {
@@ -244,7 +257,6 @@ fn pad(bytes: &[u8], format: Format, rows: usize, tile: &mut [u64]) -> *mut u8 {
     tile.as_mut_ptr()
 }
 
-/// Within a long run the tile stays as it is.
 fn fill_runs(
     values: &[f64],
     starts: &[u32],
@@ -252,9 +264,6 @@ fn fill_runs(
     (run, filled): &mut (usize, usize),
     tile: &mut [u64],
 ) {
-    if rows.end <= starts[*run + 1] as usize && *filled >= tile.len() {
-        return;
-    }
     let mut row = rows.start;
     while row < rows.end {
         while starts[*run + 1] as usize <= row {

@@ -92,7 +92,7 @@ impl<'a> Maker<'a> {
                 let each =
                     (0..rows).map(|row| some[starts.partition_point(|&start| start <= row) - 1].to_bits()).collect();
                 self.data.push(Data::Runs(some, starts.into_iter().map(|start| start as u32).collect()));
-                (builder.input(Format::Words), each)
+                (builder.runs(), each)
             }
             _ => {
                 let bytes = Vec::from_iter((0..rows.div_ceil(8)).map(|_| self.random.random::<u8>()));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::buffer::{BooleanBuffer, Buffer, ScalarBuffer};
 
 use super::{Column, program::Program};
-use crate::simd::{Op, RunSum, STRIP_ROWS};
+use crate::simd::{Op, RunSum, STRIP_ROWS, vectorised};
 
 /// The most rows of a **tile**, which are so few that they stay in the nearest cache.
 pub const TILE_ROWS: usize = 1024;
@@ -42,7 +42,10 @@ pub fn condense_runs(columns: &[&Column], starts: &[u32], mut take: impl FnMut(u
     each_tile(&Vec::from_iter(distinct.iter().map(|&at| columns[at])), |rows, tiles| {
         for (run, own, ends) in runs_within(starts, &rows) {
             for ((sum, tile), &first) in sums.iter_mut().zip(tiles).zip(&distinct) {
-                sum.add(&tile[own.clone()], &mut out);
+                vectorised(
+                    #[inline(always)]
+                    |simd| sum.add(simd, &tile[own.clone()], &mut out),
+                );
                 if ends {
                     sum.finish(&mut out);
                 }

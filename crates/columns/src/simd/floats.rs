@@ -53,6 +53,16 @@ impl<R: Register, const N: usize> Floats<R, N> {
         pub fn shift_down(self) -> Self { each!(|at| self.0[at].shift_down()) }
     }
 
+    /// For each lane, one more than that of its rows.
+    #[inline(always)]
+    pub fn sum_of_squares(self) -> R {
+        let mut sum = R::splat(1.0);
+        for at in 0..N {
+            sum = sum.add_square(self.0[at]);
+        }
+        sum
+    }
+
     /// Whether some row has one of these bits.
     #[inline(always)]
     pub fn has_any(self, bits: u64) -> bool {

@@ -2,6 +2,7 @@
 
 mod bitwise;
 mod compress;
+mod cuts;
 mod divide;
 mod exp_ln;
 mod flags;
@@ -24,6 +25,7 @@ use std::sync::OnceLock;
 
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
+pub use cuts::{Cuts, Cutter, Fit, MOST_PART_BITS, STEP_ROWS};
 pub(crate) use divide::Divisor;
 pub(crate) use exp_ln::{exp, ln, log2, log10, tanh};
 pub use gather::gather;
@@ -36,7 +38,7 @@ pub use masks::{Side, bits, blend, count_set, zip_bits};
 pub(crate) use masks::{Words, add_where, set_positions};
 pub(crate) use power::power;
 pub(crate) use register::SMALL_TABLE_ROWS;
-pub use run_sum::RunSum;
+pub use run_sum::{RunSum, extreme};
 pub use runs::{fill_runs, run_bounds, run_firsts, run_numbers};
 pub(crate) use width::{Width, with_width};
 

@@ -84,18 +84,26 @@ impl<R: Register, const N: usize> Floats<R, N> {
         let part = sum - a;
         (sum, (a - (sum - part)) + (b - part))
     }
-
-    #[inline(always)]
-    fn horner(self, terms: &[f64; 12]) -> Self {
-        let mut sum = Self::from(terms[11]);
-        for at in (0..11).rev() {
-            sum = sum.mul_add(self, terms[at].into());
-        }
-        sum
-    }
 }
 
 /// What rounding takes from 1/6.
 const SIXTH_LOW: f64 = 9.251_858_538_542_97e-18;
-const INVERSE_FACTORIALS: [f64; 12] = super::exp_ln::inverse_factorials(4);
-const TWICE_ODD_INVERSES: [f64; 12] = super::exp_ln::twice_odd_inverses(5);
+/// `1/4!`, and so on.
+const INVERSE_FACTORIALS: [f64; 12] = {
+    let (mut terms, mut factorial, mut at) = ([0.0; 12], 6.0, 0);
+    while at < terms.len() {
+        factorial *= (at + 4) as f64;
+        terms[at] = 1.0 / factorial;
+        at += 1;
+    }
+    terms
+};
+/// `2/5`, `2/7`, and so on.
+const TWICE_ODD_INVERSES: [f64; 12] = {
+    let (mut terms, mut at) = ([0.0; 12], 0);
+    while at < terms.len() {
+        terms[at] = 2.0 / (2 * at + 5) as f64;
+        at += 1;
+    }
+    terms
+};

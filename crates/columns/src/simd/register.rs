@@ -41,6 +41,32 @@ pub(super) trait Register: Copy {
     /// Whether both have some bit set.
     fn overlaps(self, other: Self) -> bool;
 
+    /// Adds the square of `term`, with any rounding. Such a sum bounds all its terms, in one instruction for each.
+    #[inline(always)]
+    fn add_square(self, term: Self) -> Self {
+        if Self::LANES > 1 { term.mul_add(term, self) } else { self.add(term.mul(term)) }
+    }
+
+    /// Whether every lane is less than `limit`, which a NaN is not.
+    #[inline(always)]
+    fn is_below(self, limit: f64) -> bool {
+        u32::from(self.test::<LESS>(Self::splat(limit))) == (1 << Self::LANES) - 1
+    }
+
+    /// The first of the `values`. It panics if there are too few.
+    #[inline(always)]
+    fn read(values: &[f64]) -> Self {
+        // SAFETY: there is a float for each lane.
+        unsafe { values[..Self::LANES].as_ptr().cast::<Self>().read_unaligned() }
+    }
+
+    /// The opposite.
+    #[inline(always)]
+    fn write(self, values: &mut [f64]) {
+        // SAFETY: there is room for each lane.
+        unsafe { values[..Self::LANES].as_mut_ptr().cast::<Self>().write_unaligned(self) }
+    }
+
     /// A number near to one, times 2 to a whole power below 2,000. That takes two steps, as the power may be out of range.
     #[inline(always)]
     fn scale(self, power: Self) -> Self {
@@ -49,24 +75,33 @@ pub(super) trait Register: Copy {
         self.mul(half.shift_up()).mul(power.sub(half.sub(biased)).add(biased).shift_up())
     }
 
-    /// This, and the bits in which the other two differ.
+    /// Adds what is `left` of two `terms` to a `sum` that is far larger. `witness` starts as [`Self::witness`] of the sum.
     #[inline(always)]
-    fn or_differences(self, one: Self, other: Self) -> Self {
-        self.or(one.xor(other))
+    fn add_watched(sum: &mut Self, witness: &mut Self, left: [Self; 2], _terms: [Self; 2]) {
+        for left in left {
+            let next = sum.add(left);
+            *witness = witness.or(left.xor(next.sub(std::mem::replace(sum, next))));
+        }
     }
 
-    /// Adds `term` to a `sum` that is far larger. `witness` starts as [`Self::witness`] of the sum, and notes any rounding.
-    #[inline(always)]
-    fn add_watched(sum: &mut Self, witness: &mut Self, term: Self) {
-        let next = sum.add(term);
-        *witness = witness.or_differences(term, next.sub(std::mem::replace(sum, next)));
-    }
-
-    /// The witness of a sum that has yet to be rounded. Any other differs from it in more than its sign.
+    /// The witness of a sum that has yet to be rounded.
     #[inline(always)]
     fn witness(self) -> Self {
         Self::splat(0.0)
     }
+
+    /// Whether this sum, which began as `anchor`, may have been rounded. It has not if no term but zero was smaller.
+    #[inline(always)]
+    fn may_be_rounded(self, witness: Self, _anchor: f64) -> bool {
+        witness.overlaps(Self::splat(f64::from_bits(u64::MAX >> 1)))
+    }
+
+    /// As many of the `values` as it has lanes, and then zeros.
+    fn padded(values: &[f64]) -> Self;
+    /// The lanes of both in pairs: those of the even lanes, and those of the odd ones.
+    fn interleave(self, other: Self) -> [Self; 2];
+    /// For each of the two, the sum of its lanes as integers.
+    fn totals(self, other: Self) -> [i64; 2];
 
     /// A bit for each lane.
     fn test<const COMPARISON: i32>(self, other: Self) -> u8;
@@ -106,6 +141,9 @@ impl Register for f64 {
 
     inlined! {
         fn splat(value: f64) -> Self { value }
+        fn padded(values: &[f64]) -> Self { values.first().copied().unwrap_or(0.0) }
+        fn interleave(self, other: Self) -> [Self; 2] { [self, other] }
+        fn totals(self, other: Self) -> [i64; 2] { [self.to_bits() as i64, other.to_bits() as i64] }
         fn add(self, other: Self) -> Self { self + other }
         fn sub(self, other: Self) -> Self { self - other }
         fn mul(self, other: Self) -> Self { self * other }
@@ -160,7 +198,15 @@ pub(super) use wide::{Avx2, Avx512};
 mod wide {
     use std::arch::x86_64::*;
 
-    use super::Register;
+    use super::{EQUAL, Register};
+
+    /// The sum of two pairs of integers.
+    #[inline(always)]
+    unsafe fn both_halves(pairs: __m256i) -> [i64; 2] {
+        unsafe {
+            std::mem::transmute(_mm_add_epi64(_mm256_castsi256_si128(pairs), _mm256_extracti128_si256::<1>(pairs)))
+        }
+    }
 
     #[derive(Clone, Copy)]
     #[repr(transparent)]
@@ -175,6 +221,35 @@ mod wide {
 
         inlined! {
             fn splat(value: f64) -> Self { Self(unsafe { _mm256_set1_pd(value) }) }
+            fn padded(values: &[f64]) -> Self {
+                unsafe {
+                    let mask = _mm256_cmpgt_epi64(_mm256_set1_epi64x(values.len() as i64), _mm256_setr_epi64x(0, 1, 2, 3));
+                    Self(_mm256_maskload_pd(values.as_ptr(), mask))
+                }
+            }
+            fn interleave(self, other: Self) -> [Self; 2] {
+                unsafe { [Self(_mm256_unpacklo_pd(self.0, other.0)), Self(_mm256_unpackhi_pd(self.0, other.0))] }
+            }
+            fn totals(self, other: Self) -> [i64; 2] {
+                let [even, odd] = self.interleave(other);
+                unsafe { both_halves(_mm256_castpd_si256(even.add_bits(odd).0)) }
+            }
+            // The witness has the least exponent of any term, in 32 bits. Less one, a zero has the greatest.
+            fn add_watched(sum: &mut Self, witness: &mut Self, left: [Self; 2], [one, other]: [Self; 2]) {
+                *sum = sum.add(left[0].add(left[1]));
+                let (one, other) = (one.add_bits(sum.witness()).0, other.add_bits(sum.witness()).0);
+                unsafe {
+                    let both = _mm256_castps_si256(_mm256_shuffle_ps::<0xdd>(_mm256_castpd_ps(one), _mm256_castpd_ps(other)));
+                    witness.0 = _mm256_castsi256_pd(_mm256_min_epu32(_mm256_castpd_si256(witness.0), _mm256_add_epi32(both, both)));
+                }
+            }
+            fn witness(self) -> Self { Self::splat(f64::from_bits(u64::MAX)) }
+            fn may_be_rounded(self, witness: Self, anchor: f64) -> bool {
+                unsafe {
+                    let (least, exponent) = (_mm256_castpd_si256(witness.0), _mm256_set1_epi32((anchor.to_bits() >> 52 << 21) as i32));
+                    _mm256_movemask_epi8(_mm256_cmpeq_epi32(_mm256_max_epu32(least, exponent), least)) != -1
+                }
+            }
             fn add(self, other: Self) -> Self { Self(unsafe { _mm256_add_pd(self.0, other.0) }) }
             fn sub(self, other: Self) -> Self { Self(unsafe { _mm256_sub_pd(self.0, other.0) }) }
             fn mul(self, other: Self) -> Self { Self(unsafe { _mm256_mul_pd(self.0, other.0) }) }
@@ -260,18 +335,28 @@ mod wide {
             fn mul(self, other: Self) -> Self { Self(unsafe { _mm512_mul_pd(self.0, other.0) }) }
             fn div(self, other: Self) -> Self { Self(unsafe { _mm512_div_pd(self.0, other.0) }) }
             fn mul_add(self, by: Self, term: Self) -> Self { Self(unsafe { _mm512_fmadd_pd(self.0, by.0, term.0) }) }
-            fn or_differences(self, one: Self, other: Self) -> Self {
+            fn padded(values: &[f64]) -> Self {
+                Self(unsafe { _mm512_maskz_loadu_pd(!(0xff << values.len().min(8)) as u8, values.as_ptr()) })
+            }
+            fn interleave(self, other: Self) -> [Self; 2] {
+                unsafe { [Self(_mm512_unpacklo_pd(self.0, other.0)), Self(_mm512_unpackhi_pd(self.0, other.0))] }
+            }
+            fn totals(self, other: Self) -> [i64; 2] {
+                let [even, odd] = self.interleave(other);
                 unsafe {
-                    let (one, other) = (_mm512_castpd_si512(one.0), _mm512_castpd_si512(other.0));
-                    Self(_mm512_castsi512_pd(_mm512_ternarylogic_epi64::<0xf6>(_mm512_castpd_si512(self.0), one, other)))
+                    let all = _mm512_castpd_si512(even.add_bits(odd).0);
+                    both_halves(_mm256_add_epi64(_mm512_castsi512_si256(all), _mm512_extracti64x4_epi64::<1>(all)))
                 }
             }
             // One is rounded down and the other up, so once they have parted they never meet again.
-            fn add_watched(sum: &mut Self, witness: &mut Self, term: Self) {
-                sum.0 = unsafe { _mm512_add_round_pd::<{ _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC }>(sum.0, term.0) };
-                witness.0 = unsafe { _mm512_add_round_pd::<{ _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC }>(witness.0, term.0) };
+            fn add_watched(sum: &mut Self, witness: &mut Self, [one, other]: [Self; 2], _: [Self; 2]) {
+                const DOWN: i32 = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
+                const UP: i32 = _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC;
+                sum.0 = unsafe { _mm512_add_round_pd::<DOWN>(sum.0, _mm512_add_round_pd::<DOWN>(one.0, other.0)) };
+                witness.0 = unsafe { _mm512_add_round_pd::<UP>(witness.0, _mm512_add_round_pd::<UP>(one.0, other.0)) };
             }
             fn witness(self) -> Self { self }
+            fn may_be_rounded(self, witness: Self, _: f64) -> bool { self.test::<EQUAL>(witness) != 0xff }
             fn scale(self, power: Self) -> Self { Self(unsafe { _mm512_scalef_pd(self.0, power.0) }) }
             fn sqrt(self) -> Self { Self(unsafe { _mm512_sqrt_pd(self.0) }) }
             fn min(self, other: Self) -> Self { Self(unsafe { _mm512_min_pd(self.0, other.0) }) }

@@ -4,8 +4,6 @@
 //! so they add up as integers, in any order; and so do the fine parts. The remainder is zero unless the term is
 //! millions of times smaller than the greatest that the grid is made for.
 
-use std::ops::RangeInclusive;
-
 use arrow::buffer::BooleanBuffer;
 use baton_columns::simd;
 
@@ -21,29 +19,23 @@ pub(crate) struct Grid {
     fine: f64,
 }
 
-/// Bounds on the biased exponents of the terms that are not zero.
-pub(crate) fn exponents(terms: &[f64]) -> RangeInclusive<u64> {
+/// The greatest biased exponent of some terms.
+pub(crate) fn greatest_exponent(terms: &[f64]) -> u64 {
+    let exponent = |term: &f64| (term.abs().to_bits() >> FRACTION_BITS) as u32;
     simd::vectorised(
         #[inline(always)]
-        |_| {
-            let (mut least, mut greatest) = (u64::MAX, 0);
-            for term in terms {
-                let size = term.abs().to_bits();
-                (least, greatest) = (least.min(size.wrapping_sub(1)), greatest.max(size));
-            }
-            least >> FRACTION_BITS..=greatest >> FRACTION_BITS
-        },
+        |_| terms.iter().fold(0, |greatest, term| greatest.max(exponent(term))).into(),
     )
 }
 
 #[inline(always)]
 pub(crate) fn plus(a: Parts, b: Parts) -> Parts {
-    [a[0] + b[0], a[1] + b[1]]
+    [a[0].wrapping_add(b[0]), a[1].wrapping_add(b[1])]
 }
 
 #[inline(always)]
 pub(crate) fn minus(a: Parts, b: Parts) -> Parts {
-    [a[0] - b[0], a[1] - b[1]]
+    [a[0].wrapping_sub(b[0]), a[1].wrapping_sub(b[1])]
 }
 
 impl Grid {
@@ -56,25 +48,10 @@ impl Grid {
             .then(|| Self { coarse: one_and_a_half(exponent), fine: one_and_a_half(exponent - part_bits - 1) })
     }
 
-    /// Whether a term of this exponent can have a remainder. If not, no greater one can.
-    pub fn may_leave_remainder(self, exponent: u64) -> bool {
-        exponent < self.fine.to_bits() >> FRACTION_BITS
-    }
-
-    /// Writes the parts of each term.
-    pub fn cut_each(self, terms: &[f64], all: &mut [Parts]) {
-        simd::vectorised(
-            #[inline(always)]
-            move |_| self.cut_inline(terms, all),
-        )
-    }
-
-    /// The same, within a kernel.
-    #[inline(always)]
-    pub fn cut_inline(self, terms: &[f64], all: &mut [Parts]) {
-        for (slot, &term) in all.iter_mut().zip(terms) {
-            *slot = self.parts(self.cut(term).0, 1);
-        }
+    /// For terms of at most the exponent that it was made for.
+    pub fn cutter(self, greatest_exponent: u64) -> simd::Cutter {
+        let limit = f64::from_bits((greatest_exponent + 1) << FRACTION_BITS);
+        simd::Cutter { anchors: [self.coarse, self.fine], limit: limit * limit }
     }
 
     /// The [values](Self::values) of the parts of a term that has no remainder.
@@ -91,40 +68,9 @@ impl Grid {
         [coarse as f64 * unit(self.coarse), fine as f64 * unit(self.fine)]
     }
 
-    #[inline(always)]
-    pub fn remainder(self, term: f64) -> f64 {
-        self.cut(term).1
-    }
-
     /// Which terms have a remainder.
     pub fn with_remainder(self, terms: &[f64]) -> BooleanBuffer {
-        simd::bits(terms, move |term| self.remainder(term) != 0.0)
-    }
-
-    /// From the sums of what [`Self::cut`] gives for so many terms.
-    #[inline(always)]
-    fn parts(self, [coarse, fine]: [u64; 2], terms: u64) -> Parts {
-        let part = |sum: u64, rounder: f64| sum.wrapping_sub(rounder.to_bits().wrapping_mul(terms)) as i64;
-        [part(coarse, self.coarse), part(fine, self.fine)]
-    }
-
-    /// Each part plus the bits of the number that has rounded it, and the remainder.
-    #[inline(always)]
-    fn cut(self, term: f64) -> ([u64; 2], f64) {
-        let step = |term: f64, rounder: f64| {
-            let rounded = term + rounder;
-            (rounded.to_bits(), term - (rounded - rounder))
-        };
-        let (coarse, left) = step(term, self.coarse);
-        let (fine, remainder) = step(left, self.fine);
-        ([coarse, fine], remainder)
-    }
-}
-
-/// Replaces each by the sum of those before it.
-pub(crate) fn accumulate(all: &mut [Parts]) {
-    let mut total = [0; 2];
-    for parts in all {
-        total = plus(total, std::mem::replace(parts, total));
+        let left = |term: f64, rounder: f64| term - (term + rounder - rounder);
+        simd::bits(terms, move |term| left(left(term, self.coarse), self.fine) != 0.0)
     }
 }

@@ -1,6 +1,6 @@
 //! The exact sums of many groups, at the price of adding a pair of integers for each term.
 //!
-//! Terms come a tile at a time, and are cut along a [`Grid`]. Their parts wait as integers, and reach a group's
+//! Terms come a step at a time, and are cut along a [`Grid`]. Their parts wait as integers, and reach a group's
 //! [`FloatSum`] only when they might overflow, when a term is too large for the grid, or at the end.
 
 use std::{
@@ -8,24 +8,31 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use baton_columns::{Column, condense_runs, each_tile, simd};
+use baton_columns::{
+    Column, condense_runs,
+    simd::{self, Cuts, Cutter, Fit, MOST_PART_BITS, STEP_ROWS, Simd},
+};
 
 use super::{
     FloatSum,
-    grid::{Grid, Parts, exponents, minus},
+    grid::{Grid, Parts, greatest_exponent, minus},
     parts::{MOST_SUMS, PartsTable, places_of},
 };
 use crate::{Grouping, grouping::PLACES};
 
-/// A grid has room for terms that are 2 to this power times as large as any in the tile that it is made for.
+/// A grid has room for terms that are 2 to this power times as large as any in the batch that it is made for.
 const SLACK_BITS: u64 = 4;
-/// Parts wait for at least so many terms, and for so many of each group.
-const LEAST_ROOM: usize = 1 << 16;
-const ROOM_PER_GROUP: usize = 64;
+/// Sums of parts have room for so many terms, and for so many of each group, before anyone looks at their sizes.
+const LEAST_ROOM: usize = 1 << (62 - MOST_PART_BITS);
+const ROOM_PER_GROUP: usize = 8;
+/// If all are then less than 2 to this power, they have that room again.
+const SMALL_BITS: u32 = 59;
+/// A grid that leaves a remainder in more than one of so many terms is made anew instead.
+const TERMS_PER_REMAINDER: usize = 16;
 /// Without so many low bits, a float holds any sum of parts.
 const ROUNDED_BITS: u32 = 11;
 /// Runs are added up in registers if they have so many rows on average.
-const LONG_RUN_ROWS: usize = 128;
+const LONG_RUN_ROWS: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct GroupedSums {
@@ -38,9 +45,13 @@ pub(crate) struct GroupedSums {
 
 struct Waiting {
     grid: Grid,
-    /// The greatest exponent that a term may have, and how many more terms there is room for.
+    cutter: Cutter,
+    /// The greatest exponent that a term may have.
     exponent: u64,
+    /// How many terms there is room for, how many have come, and how many of those had a remainder.
     room: usize,
+    terms: usize,
+    remainders: usize,
 }
 
 /// Where the terms of a batch go.
@@ -51,7 +62,7 @@ enum Targets<'a> {
     Places(&'a [u32], usize),
 }
 
-/// Adds each column of floats to its sums. What the columns have in common is computed once, and none is written out.
+/// Adds each column of floats to its sums.
 pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], terms: &[&Column]) {
     let Some(groups) = sums.first().map(|first| first.sums.len()) else { return };
     let mut ids;
@@ -72,23 +83,121 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
         let table = Arc::new(Mutex::new(PartsTable::new(new.len())));
         new.iter_mut().enumerate().for_each(|(at, sums)| sums.table = Some((table.clone(), at)));
     }
-    let mut members = Vec::from_iter(sums.iter().filter_map(|sums| sums.table.clone()).enumerate());
-    members.sort_by_key(|(_, (table, _))| Arc::as_ptr(table));
-    let mut scratch = Vec::new();
-    each_tile(terms, |rows, tiles| {
-        for members in members.chunk_by(|(_, one), (_, other)| Arc::ptr_eq(&one.0, &other.0)) {
-            let mut cuts = [None; MOST_SUMS];
-            for &(at, (_, position)) in members {
-                cuts[position] = sums[at].admit(&targets, rows.clone(), tiles[at]).zip(Some(tiles[at]));
-            }
-            let mut table = lock(&members[0].1.0);
-            table.resize(groups);
-            match targets {
-                Targets::Runs(groups, starts) => table.add_runs(&cuts, (groups, starts), &rows, &mut scratch),
-                Targets::Places(places, _) => table.add(&cuts, &places[rows.clone()]),
+    let floats = terms.iter().map(|terms| &terms.floats().expect("they are floats")[..]);
+    let mut members = Vec::from_iter(sums.iter_mut().zip(floats).filter_map(|(sums, terms)| {
+        let (table, position) = sums.table.clone()?;
+        Some((table, Member { position, sums, terms }))
+    }));
+    members.sort_by_key(|(table, _)| Arc::as_ptr(table));
+    for members in members.chunk_by_mut(|one, other| Arc::ptr_eq(&one.0, &other.0)) {
+        let shared = members[0].0.clone();
+        let (table, mut members) = (&mut *lock(&shared), Vec::from_iter(members.iter_mut().map(|(_, member)| member)));
+        table.resize(groups);
+        simd::vectorised(
+            #[inline(always)]
+            |simd| add_steps(simd, table, &mut members, &targets),
+        );
+    }
+}
+
+/// One of the sums that share a table, with its terms.
+struct Member<'a> {
+    position: usize,
+    sums: &'a mut GroupedSums,
+    terms: &'a [f64],
+}
+
+#[inline(always)]
+fn add_steps(simd: Simd, table: &mut PartsTable, members: &mut [&mut Member], targets: &Targets) {
+    let (rows, mut cuts) = (members[0].terms.len(), <[Cuts; MOST_SUMS]>::default());
+    match *targets {
+        Targets::Places(places, _) => {
+            for (places, first) in places.chunks(STEP_ROWS).zip((0..).step_by(STEP_ROWS)) {
+                for member in &mut *members {
+                    member.cut::<false>(simd, &mut cuts[member.position], table, targets, first..first + places.len());
+                }
+                table.scatter(simd, &cuts, places);
             }
         }
-    });
+        Targets::Runs(groups, starts) => {
+            let (ends, mut run) = (&starts[1..], 0);
+            for first in (0..rows).step_by(Cuts::accumulated_rows(simd)) {
+                let (end, mut last) = (rows.min(first + Cuts::accumulated_rows(simd)), run);
+                while (ends[last] as usize) < end {
+                    last += 1;
+                }
+                for member in &mut *members {
+                    member.cut::<true>(simd, &mut cuts[0], table, targets, first..end);
+                    table.add_runs(simd, (member.position, &cuts[0]), &groups[run..=last], &ends[run..], [first, end]);
+                }
+                run = last;
+            }
+        }
+    }
+}
+
+impl Member<'_> {
+    /// Cuts the terms of these rows, makes room for their parts, and takes what those leave out.
+    #[inline(always)]
+    fn cut<const ADDS_UP: bool>(
+        &mut self,
+        simd: Simd,
+        cuts: &mut Cuts,
+        table: &mut PartsTable,
+        targets: &Targets,
+        rows: Range<usize>,
+    ) {
+        let (terms, mut is_admitted) = (&self.terms[rows.clone()], false);
+        loop {
+            if let Some(waiting) = self.sums.waiting.as_mut().filter(|it| it.terms + terms.len() <= it.room) {
+                let Fit { are_small, has_remainders } = match ADDS_UP {
+                    true => cuts.accumulate(simd, waiting.cutter, terms),
+                    false => cuts.cut(simd, waiting.cutter, terms),
+                };
+                if are_small || is_admitted {
+                    waiting.terms += terms.len();
+                    if has_remainders {
+                        cuts.remainders(terms.len(), |row, remainder| {
+                            waiting.remainders += 1;
+                            self.sums.sums[targets.group(rows.start + row)].add(remainder)
+                        });
+                    }
+                    return;
+                }
+            }
+            is_admitted = self.admit(table, rows.clone());
+            if !is_admitted {
+                rows.zip(terms).for_each(|(row, &term)| self.sums.sums[targets.group(row)].add(term));
+                return cuts.clear();
+            }
+        }
+    }
+
+    /// Makes sure of a grid with room for the terms of these rows, unless one is too large for any.
+    #[inline(never)]
+    fn admit(&mut self, table: &mut PartsTable, rows: Range<usize>) -> bool {
+        let exponent = greatest_exponent(&self.terms[rows.clone()]) + SLACK_BITS;
+        if let Some(waiting) = self.sums.waiting.as_mut().filter(|waiting| exponent <= waiting.exponent) {
+            if waiting.terms + rows.len() <= waiting.room {
+                return true;
+            } else if waiting.remainders * TERMS_PER_REMAINDER < waiting.terms
+                && table.are_below(self.position, SMALL_BITS)
+            {
+                (waiting.terms, waiting.remainders) = (0, 0);
+                return true;
+            }
+        }
+        let room = LEAST_ROOM.max(ROOM_PER_GROUP * self.sums.sums.len()).next_power_of_two();
+        let waiting = |exponent: u64| {
+            let grid = Grid::new(exponent, 62 - u64::from(room.ilog2()))?;
+            Some(Waiting { grid, cutter: grid.cutter(exponent), exponent, room, terms: 0, remainders: 0 })
+        };
+        let Some(enough) = waiting(exponent) else { return false };
+        self.sums.drain(table);
+        // Each new grid costs a pass over all groups, so it looks ahead.
+        self.sums.waiting = waiting(greatest_exponent(&self.terms[rows.start..]) + SLACK_BITS).or(Some(enough));
+        true
+    }
 }
 
 fn lock(table: &Mutex<PartsTable>) -> MutexGuard<'_, PartsTable> {
@@ -119,42 +228,24 @@ impl Targets<'_> {
 impl GroupedSums {
     /// The whole sums.
     pub fn settle(&mut self) -> &[FloatSum] {
-        if let Some((Waiting { grid, .. }, (table, position))) = self.waiting.take().zip(self.table.as_ref()) {
-            lock(table).drain(*position, &mut self.sums, |sum, total: Parts| {
-                let rounded = total.map(|part| part >> ROUNDED_BITS << ROUNDED_BITS);
-                if total.iter().all(|part| part.unsigned_abs() < 1 << f64::MANTISSA_DIGITS) {
-                    sum.add_pair(grid.values(total));
-                } else {
-                    sum.add_pair(grid.values(rounded));
-                    sum.add_pair(grid.values(minus(total, rounded)));
-                }
-            });
+        if let Some((table, _)) = self.table.clone() {
+            self.drain(&mut lock(&table));
         }
         &self.sums
     }
 
-    /// Makes room for the parts of these terms, takes their remainders, and gives the grid to cut them along. If one is
-    /// too large for any grid, it takes the whole terms.
-    fn admit(&mut self, targets: &Targets, rows: Range<usize>, terms: &[f64]) -> Option<Grid> {
-        let (least, greatest) = exponents(terms).into_inner();
-        if !self.waiting.as_ref().is_some_and(|it| greatest <= it.exponent && terms.len() <= it.room) {
-            let room = LEAST_ROOM.max(ROOM_PER_GROUP * self.sums.len()).next_power_of_two();
-            let exponent = greatest + SLACK_BITS;
-            let Some(grid) = Grid::new(exponent, 62 - u64::from(room.ilog2())) else {
-                rows.zip(terms).for_each(|(row, &term)| self.sums[targets.group(row)].add(term));
-                return None;
-            };
-            self.settle();
-            self.waiting = Some(Waiting { grid, exponent, room });
-        }
-        let Waiting { grid, room, .. } = self.waiting.as_mut().expect("room has just been made");
-        *room -= terms.len();
-        if grid.may_leave_remainder(least) {
-            for at in grid.with_remainder(terms).set_indices() {
-                self.sums[targets.group(rows.start + at)].add(grid.remainder(terms[at]));
+    /// Takes the parts that wait in its table, and forgets their grid.
+    fn drain(&mut self, table: &mut PartsTable) {
+        let Some((Waiting { grid, .. }, (_, position))) = self.waiting.take().zip(self.table.as_ref()) else { return };
+        table.drain(*position, &mut self.sums, |sum, total: Parts| {
+            let rounded = total.map(|part| part >> ROUNDED_BITS << ROUNDED_BITS);
+            if total.iter().all(|part| part.unsigned_abs() < 1 << f64::MANTISSA_DIGITS) {
+                sum.add_pair(grid.values(total));
+            } else {
+                sum.add_pair(grid.values(rounded));
+                sum.add_pair(grid.values(minus(total, rounded)));
             }
-        }
-        Some(*grid)
+        });
     }
 }
 
@@ -222,7 +313,7 @@ mod tests {
                 assert!(differences.iter().all(|it| it.round() == 0.0), "exponent {exponent}, spread {spread}");
             }
         }
-        let grid = |term| Grid::new(*exponents(&[1.0, term]).end(), 46);
+        let grid = |term| Grid::new(greatest_exponent(&[1.0, term]), 46);
         assert!([f64::MAX, f64::INFINITY, -f64::NAN].into_iter().all(|term| grid(term).is_none()));
     }
 }

@@ -1,23 +1,17 @@
 //! Where the [parts](super::grid) of several sums wait. Those of one group lie side by side, so a row finds all of them
 //! with one look at its group, and in one line of the cache.
 
-use std::ops::Range;
+use baton_columns::simd::{Cuts, Simd};
 
-use baton_columns::simd;
-
-use super::grid::{Grid, Parts, accumulate, minus, plus};
+use super::grid::{Parts, minus, plus};
 use crate::grouping::PLACES;
 
 pub(super) const MOST_SUMS: usize = 4;
 /// So few groups have [`PLACES`] each.
 const FEW_GROUPS: usize = 64;
-/// The parts of so many rows stay in the nearest cache.
-const STEP_ROWS: usize = 64;
-
-/// For each of a table's sums that has terms: its grid, and the terms.
-type Cuts<'a> = [Option<(Grid, &'a [f64])>; MOST_SUMS];
 
 pub(super) struct PartsTable {
+    /// A power of two, so that no group has two lines.
     sums: usize,
     places: usize,
     /// For each group, each of its places, and each sum.
@@ -31,7 +25,7 @@ pub(super) fn places_of(groups: usize) -> usize {
 
 impl PartsTable {
     pub fn new(sums: usize) -> Self {
-        Self { sums, places: 1, parts: Vec::new() }
+        Self { sums: sums.next_power_of_two(), places: 1, parts: Vec::new() }
     }
 
     /// Makes room for so many groups, with [their places](places_of).
@@ -62,57 +56,64 @@ impl PartsTable {
         }
     }
 
-    /// Adds each row's terms at its place.
-    pub fn add(&mut self, cuts: &Cuts, places: &[u32]) {
-        [scatter::<1>, scatter::<2>, scatter::<3>, scatter::<MOST_SUMS>][self.sums - 1](&mut self.parts, cuts, places)
+    /// Whether all parts of one sum are less than 2 to this power, either way.
+    pub fn are_below(&self, sum: usize, bits: u32) -> bool {
+        let mut all = 0;
+        for own in self.parts.chunks_exact(self.sums) {
+            all |= own[sum][0].unsigned_abs() | own[sum][1].unsigned_abs();
+        }
+        all >> bits == 0
     }
 
-    /// Adds the terms of these `rows` to the groups of their runs.
-    pub fn add_runs(
-        &mut self,
-        cuts: &Cuts,
-        (groups, starts): (&[u32], &[u32]),
-        rows: &Range<usize>,
-        totals: &mut Vec<Parts>,
-    ) {
-        let first = starts.partition_point(|&start| start as usize <= rows.start) - 1;
-        let last = starts.partition_point(|&start| (start as usize) < rows.end);
-        totals.resize(rows.len() + 1, [0; 2]);
-        for (sum, (grid, terms)) in cuts.iter().enumerate().filter_map(|(sum, cut)| Some((sum, (*cut)?))) {
-            // No branch depends on the length of a run, which the processor could not guess.
-            grid.cut_each(terms, totals);
-            totals[rows.len()] = [0; 2];
-            accumulate(totals);
-            let (parts, stride, mut before) = (&mut self.parts[sum..], self.places * self.sums, [0; 2]);
-            for (&group, &end) in groups[first..last].iter().zip(&starts[first + 1..]) {
-                let (slot, total) =
-                    (&mut parts[group as usize * stride], totals[rows.end.min(end as usize) - rows.start]);
-                *slot = plus(*slot, minus(total, std::mem::replace(&mut before, total)));
-            }
+    /// Adds the parts of each row of a step at its place.
+    #[inline(always)]
+    pub fn scatter(&mut self, simd: Simd, cuts: &[Cuts; MOST_SUMS], places: &[u32]) {
+        match self.sums {
+            1 => self.scatter_in::<1>(simd, cuts, places),
+            2 => self.scatter_in::<2>(simd, cuts, places),
+            _ => self.scatter_in::<MOST_SUMS>(simd, cuts, places),
         }
     }
-}
 
-fn scatter<const SUMS: usize>(table: &mut [Parts], cuts: &Cuts, places: &[u32]) {
-    let table = table.as_chunks_mut::<SUMS>().0;
-    simd::vectorised(
-        #[inline(always)]
-        move |_| {
-            let (table, mut parts) = (table, [[[0; 2]; STEP_ROWS]; SUMS]);
-            for (step, places) in places.chunks(STEP_ROWS).enumerate() {
-                for (parts, cut) in parts.iter_mut().zip(cuts) {
-                    if let Some((grid, terms)) = *cut {
-                        grid.cut_inline(&terms[step * STEP_ROWS..], parts);
-                    }
+    #[inline(always)]
+    fn scatter_in<const WIDTH: usize>(&mut self, simd: Simd, cuts: &[Cuts; MOST_SUMS], places: &[u32]) {
+        let (table, (eights, rest)) = (self.parts.as_chunks_mut::<WIDTH>().0, places.as_chunks::<8>());
+        macro_rules! add {
+            ($place:expr, $eight:expr, $row:expr) => {{
+                let slot = &mut table[$place as usize];
+                let mut totals = *slot;
+                for sum in 0..WIDTH {
+                    totals[sum] = plus(totals[sum], cuts[sum].parts(simd, $eight, $row));
                 }
-                for (row, &place) in (0..STEP_ROWS).zip(places) {
-                    let mut totals = table[place as usize];
-                    for sum in 0..SUMS {
-                        totals[sum] = plus(totals[sum], parts[sum][row]);
-                    }
-                    table[place as usize] = totals;
-                }
+                *slot = totals;
+            }};
+        }
+        for (eight, places) in eights.iter().enumerate() {
+            for row in 0..8 {
+                add!(places[row], eight, row);
             }
-        },
-    )
+        }
+        for (row, place) in rest.iter().enumerate() {
+            add!(*place, eights.len(), row);
+        }
+    }
+
+    /// Adds the terms of the step with these `rows` to one sum of the `groups` whose runs have them, and have these `ends`.
+    #[inline(always)]
+    pub fn add_runs(
+        &mut self,
+        simd: Simd,
+        (sum, cuts): (usize, &Cuts),
+        groups: &[u32],
+        ends: &[u32],
+        rows: [usize; 2],
+    ) {
+        // No branch depends on the length of a run, which the processor could not guess.
+        let (parts, stride, mut before) = (&mut self.parts[sum..], self.places * self.sums, cuts.total_before(simd, 0));
+        for (&group, &end) in groups.iter().zip(ends) {
+            let (slot, total) =
+                (&mut parts[group as usize * stride], cuts.total_before(simd, rows[1].min(end as usize) - rows[0]));
+            *slot = plus(*slot, minus(total, std::mem::replace(&mut before, total)));
+        }
+    }
 }

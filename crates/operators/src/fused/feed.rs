@@ -182,7 +182,8 @@ impl Form {
             Unread | Null => builder.word(0),
             Constant => builder.parameter(),
             Rows if has_range => builder.input(self.format).map(Op::FromInt),
-            Rows | Runs => builder.input(self.format),
+            Rows => builder.input(self.format),
+            Runs => builder.runs(),
             SmallLookUp | LookUp => builder.input(self.format).look_up(builder.table(self.storage == SmallLookUp)),
             Table => {
                 rows.extend((0..column.rows()).map(|_| builder.parameter()));

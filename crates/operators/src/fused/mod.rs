@@ -165,9 +165,9 @@ impl Fusion {
         let Trace { program, results, sums, .. } = trace;
         self.workspace.bind(program, &bound.feeds.parameters).then_some(())?;
         let mut narrow = results.begin(program, &self.workspace, bound.rows);
-        self.sums.begin(sums);
+        self.sums.begin(sums, bound);
         let has_passed = self.workspace.run(program, &bound.feeds.inputs(), bound.rows, |tiles| {
-            self.sums.add(sums, bound, tiles);
+            self.sums.add(tiles);
             narrow.iter_mut().for_each(|ints| ints.append(tiles));
             if trace.work > LONG_WORK {
                 baton_sandbox::Supervisor::checkpoint();

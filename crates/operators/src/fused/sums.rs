@@ -1,12 +1,16 @@
 //! Aggregates whose groups are long runs of rows, or the copies of an unrolled join. No term is written out.
 //!
 //! Each run is condensed into a few values with the same sum, least or greatest. Those wait until their batch has passed
-//! all guards, and then until there are enough to be worth giving to the aggregate.
+//! all guards, and then until there are enough to be worth giving to the aggregate. What several aggregates add up is
+//! condensed once, for runs that end wherever one of theirs does.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_columns::{Batch, Column, Ints, Selection, runs_within, simd, simd::RunSum};
+use baton_columns::{
+    Batch, Column, Ints, Selection,
+    simd::{self, RunSum, Simd},
+};
 use baton_functions::{
     Decomposition,
     ordering::{float_to_ordinal, ordinal_to_float},
@@ -39,9 +43,8 @@ enum Kind {
     Greatest,
 }
 
-/// What is made of an output for each run. The runs are at this position in [`Bound::runs`].
-#[derive(Clone, Copy, PartialEq)]
-struct Term(Output, Kind, usize);
+/// What is made of an output, for the runs at each of these positions in [`Bound::runs`].
+struct Term(Output, Kind, Vec<usize>);
 
 /// All that a program adds up.
 #[derive(Default)]
@@ -65,11 +68,13 @@ impl SumsPlan {
         self.aggregates.is_empty()
     }
 
-    fn term(&mut self, term: Term) -> usize {
-        self.terms
-            .iter()
-            .position(|other| *other == term)
-            .unwrap_or_else(|| (self.terms.push(term), self.terms.len() - 1).1)
+    fn term(&mut self, output: Output, kind: Kind, runs: usize) -> usize {
+        let known = self.terms.iter().position(|term| (term.0, term.1) == (output, kind));
+        let at = known.unwrap_or_else(|| (self.terms.push(Term(output, kind, Vec::new())), self.terms.len() - 1).1);
+        if self.terms[at].2.last() != Some(&runs) {
+            self.terms[at].2.push(runs);
+        }
+        at
     }
 }
 
@@ -123,7 +128,7 @@ impl<'a> Tracer<'a, '_, '_, '_> {
                 Kind::Greatest => (number.valid.select(number.value, f64::NEG_INFINITY), kind),
             });
             let count = (!number.is_never_null()).then_some((number.valid, Kind::Ints));
-            [values, count].map(|term| term.map(|(value, kind)| self.sums.term(Term(value.to_tiles(), kind, runs))))
+            [values, count].map(|term| term.map(|(value, kind)| self.sums.term(value.to_tiles(), kind, runs)))
         });
         let calls = Vec::from_iter(calls).chunks(kinds.len()).map(<[_]>::to_vec).collect();
         self.sums.aggregates.push(Planned {
@@ -143,9 +148,18 @@ struct Total {
     floats: RunSum,
     /// The sum or the best of the present run so far.
     partial: Option<i64>,
-    /// What the runs have come to. An integer is held as its bits.
+    /// What the runs have come to, each with the first row of its run. An integer is held as its bits.
     values: Vec<f64>,
-    runs: Vec<u32>,
+    firsts: Vec<u32>,
+}
+
+/// The terms of one batch that have the same runs.
+struct Together {
+    /// Each with its position.
+    terms: Vec<(usize, Output, Kind)>,
+    starts: Vec<u32>,
+    /// The run that has the next row.
+    run: usize,
 }
 
 /// What waits for one aggregate. Each row of the keys is a group of its own.
@@ -161,13 +175,25 @@ struct Waiting {
 #[derive(Default)]
 pub(super) struct Sums {
     totals: Vec<Total>,
+    together: Vec<Together>,
     waiting: Vec<Waiting>,
 }
 
 impl Sums {
-    pub fn begin(&mut self, plan: &SumsPlan) {
+    pub fn begin(&mut self, plan: &SumsPlan, bound: &Bound) {
         self.totals.resize_with(plan.terms.len(), Total::default);
-        self.totals.iter_mut().for_each(|total| (_, _) = (total.values.clear(), total.runs.clear()));
+        self.totals.iter_mut().for_each(|total| (_, _) = (total.values.clear(), total.firsts.clear()));
+        self.together.clear();
+        for (at, Term(output, kind, runs)) in plan.terms.iter().enumerate() {
+            if let Some(alike) = self.together.iter_mut().find(|other| plan.terms[other.terms[0].0].2 == *runs) {
+                alike.terms.push((at, *output, *kind));
+                continue;
+            }
+            let mut starts = Vec::from_iter(runs.iter().flat_map(|&runs| &bound.runs[runs]).copied());
+            starts.sort_unstable();
+            starts.dedup();
+            self.together.push(Together { terms: vec![(at, *output, *kind)], starts, run: 0 });
+        }
     }
 
     /// Forgets the batch that has begun.
@@ -175,17 +201,27 @@ impl Sums {
         self.totals.clear();
     }
 
-    pub fn add(&mut self, plan: &SumsPlan, bound: &Bound, tiles: &Tiles) {
-        let mut totals = &mut self.totals[..];
-        for terms in plan.terms.chunk_by(|one, other| one.2 == other.2) {
-            let totals = totals.split_off_mut(..terms.len()).expect("each term has a total");
-            for (run, rows, ends) in runs_within(&bound.runs[terms[0].2], &tiles.rows) {
-                for (total, &Term(output, kind, _)) in totals.iter_mut().zip(terms) {
-                    total.add(kind, &tiles.get(output)[rows.clone()], ends);
-                    total.runs.resize(total.values.len(), run as u32);
+    pub fn add(&mut self, tiles: &Tiles) {
+        simd::vectorised(
+            #[inline(always)]
+            |simd| {
+                for Together { terms, starts, run } in &mut self.together {
+                    let mut row = tiles.rows.start;
+                    while row < tiles.rows.end {
+                        let (first, end) = (starts[*run], tiles.rows.end.min(starts[*run + 1] as usize));
+                        for &(at, output, kind) in &*terms {
+                            let own = &tiles.get(output)[row - tiles.rows.start..end - tiles.rows.start];
+                            self.totals[at].add(simd, kind, own);
+                        }
+                        if end == starts[*run + 1] as usize {
+                            terms.iter().for_each(|&(at, _, kind)| self.totals[at].finish(kind, first));
+                            *run += 1;
+                        }
+                        row = end;
+                    }
                 }
-            }
-        }
+            },
+        )
     }
 
     /// Keeps the batch that has begun.
@@ -210,15 +246,16 @@ impl Sums {
                     let first = counts.len();
                     match count {
                         Some(count) => {
-                            counts.extend(self.totals[count].values.iter().map(|sum| -(sum.to_bits() as i64)))
+                            counts.resize(first + firsts.len(), 0);
+                            let own = self.totals[count].by_runs(starts);
+                            own.for_each(|(run, sum)| counts[first + run] -= sum.to_bits() as i64);
                         }
                         None => counts.extend(starts.windows(2).map(|ends| i64::from(ends[1] - ends[0]))),
                     }
-                    let own =
-                        term.iter().flat_map(|&term| self.totals[term].values.iter().zip(&self.totals[term].runs));
-                    for (&value, &run) in own.filter(|(_, run)| counts[first + **run as usize] > 0) {
+                    let own = term.iter().flat_map(|&term| self.totals[term].by_runs(starts));
+                    for (run, value) in own.filter(|(run, _)| counts[first + run] > 0) {
                         values.push(value);
-                        groups.push(first as u32 + run);
+                        groups.push((first + run) as u32);
                     }
                 }
             }
@@ -250,41 +287,54 @@ impl Sums {
 }
 
 impl Total {
-    fn add(&mut self, kind: Kind, terms: &[f64], is_last: bool) {
-        let flip = -i64::from(kind == Kind::Greatest);
+    #[inline(always)]
+    fn add(&mut self, simd: Simd, kind: Kind, terms: &[f64]) {
         match kind {
-            Kind::Floats => {
-                self.floats.add(terms, &mut self.values);
-                return if is_last { self.floats.finish(&mut self.values) } else { Default::default() };
-            }
+            Kind::Floats => self.floats.add(simd, terms, &mut self.values),
             // The sum of a tile fits.
             Kind::Ints => {
                 let own = fold(terms, 0, |sum, term| sum.wrapping_add(term.to_bits() as i64));
                 let all = own.checked_add(self.partial.unwrap_or(0));
-                self.values.extend(self.partial.filter(|_| all.is_none()).map(|sum| f64::from_bits(sum as u64)));
+                if let (None, Some(sum)) = (all, self.partial) {
+                    self.values.push(f64::from_bits(sum as u64));
+                }
                 self.partial = all.or(Some(own));
             }
             Kind::Least | Kind::Greatest => {
+                let (flip, found) =
+                    (-i64::from(kind == Kind::Greatest), simd::extreme(simd, terms, kind == Kind::Least));
+                let terms = if found.is_some() { found.as_slice() } else { terms };
                 let best = self.partial.unwrap_or(i64::MAX);
                 self.partial = Some(fold(terms, best, move |best, term| best.min(float_to_ordinal(term) ^ flip)));
             }
         }
-        let value =
-            |all: i64| if kind == Kind::Ints { f64::from_bits(all as u64) } else { ordinal_to_float(all ^ flip) };
-        self.values.extend(self.partial.take_if(|_| is_last).map(value));
+    }
+
+    /// Ends the run that began with this row.
+    #[inline(never)]
+    fn finish(&mut self, kind: Kind, first: u32) {
+        self.floats.finish(&mut self.values);
+        self.values.extend(self.partial.take().map(|all| match kind {
+            Kind::Ints => f64::from_bits(all as u64),
+            _ => ordinal_to_float(all ^ -i64::from(kind == Kind::Greatest)),
+        }));
+        self.firsts.resize(self.values.len(), first);
+    }
+
+    /// Each value, with the position of its run among those that have these `starts`.
+    fn by_runs(&self, starts: &[u32]) -> impl Iterator<Item = (usize, f64)> {
+        self.firsts.iter().zip(&self.values).scan(0, |run, (first, &value)| {
+            *run += starts[*run + 1..].iter().take_while(|start| *start <= first).count();
+            Some((*run, value))
+        })
     }
 }
 
 #[inline(always)]
 fn fold(terms: &[f64], start: i64, step: impl Fn(i64, f64) -> i64) -> i64 {
-    simd::vectorised(
-        #[inline(always)]
-        move |_| {
-            let mut all = start;
-            for &term in terms {
-                all = step(all, term);
-            }
-            all
-        },
-    )
+    let mut all = start;
+    for &term in terms {
+        all = step(all, term);
+    }
+    all
 }

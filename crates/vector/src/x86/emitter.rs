@@ -6,7 +6,7 @@
 use iced_x86::{
     Code::{self, *},
     Instruction as Encoded,
-    Register::{self, K1, K7, R8, R9, R10, R11D, R11L, RAX, RCX, RDI, RDX, RSI, YMM0, ZMM0},
+    Register::{self, K1, K7, R8, R9, R10, R11D, R11L, RAX, RBX, RCX, RDI, RDX, RSI, XMM0, YMM0, ZMM0},
 };
 
 use super::{
@@ -17,7 +17,7 @@ use crate::{
     Format, Op,
     op::ROUNDER,
     program::{Action, Instruction, Operand, Place},
-    run::Address,
+    run::{Address, Strip, TILE_BYTES, tile_strips},
 };
 
 const PLACES: Register = RDI;
@@ -28,6 +28,8 @@ const ROW: Register = RCX;
 const BYTE: Register = R8;
 const SPILLS: Register = R9;
 const CONSTANTS: Register = R10;
+/// Where the first tile has [`ROW`]. It is the caller's, and so is saved.
+const TILES: Register = RBX;
 
 /// The vectors of a turn. With four, more values are spilled, and nothing is gained.
 const VECTORS: usize = 2;
@@ -37,26 +39,35 @@ const ROWS_AHEAD: usize = 512;
 /// For AVX2: the bits of the first four rows of a byte, those of the other four, and what turns an integer into a float.
 static AVX2_CONSTANTS: [[u64; 4]; 3] = [[1, 2, 4, 8], [16, 32, 64, 128], [ROUNDER.to_bits(); 4]];
 
-pub(super) struct Emitter {
+pub(super) struct Emitter<'a> {
     assembler: Assembler,
     registers: Registers,
     is_wide: bool,
     /// The rows of a vector.
     lanes: usize,
-    /// So many of the places are inputs.
-    inputs: usize,
+    /// For each place: whether its rows are in its tile, and whether they need not be asked of the memory again.
+    is_tile: &'a [bool],
+    is_asked_for: &'a mut [bool],
     /// The instruction whose result is in the registers for masks.
     in_masks: Option<Operand>,
 }
 
-impl Emitter {
+impl<'a> Emitter<'a> {
     /// The code of a phase, and how many bytes it spills.
-    pub fn function(code: &[Instruction], is_wide: bool, inputs: usize) -> (Vec<u8>, usize) {
+    pub fn function(
+        code: &[Instruction],
+        is_wide: bool,
+        is_tile: &'a [bool],
+        is_asked_for: &'a mut [bool],
+    ) -> (Vec<u8>, usize) {
         let lanes = if is_wide { 8 } else { 4 };
         // The last slot is for what one instruction needs on the way.
         let registers = Registers::new(code, 4 * lanes / VECTORS - 1);
-        let mut own = Self { assembler: Assembler::new(), registers, is_wide, lanes, inputs, in_masks: None };
-        own.emit(Mov_r64_rm64, &[SPILLS.into(), RCX.into()]);
+        let mut own =
+            Self { assembler: Assembler::new(), registers, is_wide, lanes, is_tile, is_asked_for, in_masks: None };
+        own.emit(Push_r64, &[TILES.into()]);
+        own.emit(Mov_r64_rm64, &[TILES.into(), RCX.into()]);
+        own.emit(Lea_r64_m, &[SPILLS.into(), at(TILES, tile_strips(is_tile.len()) * size_of::<Strip>())]);
         own.assembler.encode(Encoded::with2(
             Mov_r64_imm64,
             CONSTANTS,
@@ -69,9 +80,11 @@ impl Emitter {
         }
         own.assembler.encode(Encoded::with2(Add_rm64_imm8, ROW, (lanes * VECTORS) as i32));
         own.assembler.encode(Encoded::with2(Add_rm64_imm8, BYTE, (lanes * VECTORS / 8) as i32));
+        own.emit(Lea_r64_m, &[TILES.into(), at(TILES, 8 * lanes * VECTORS)]);
         own.emit(Cmp_r64_rm64, &[ROW.into(), ROWS.into()]);
         own.assembler.encode(Encoded::with_branch(Jb_rel32_64, start as u64));
         own.emit(VEX_Vzeroupper, &[]);
+        own.emit(Pop_r64, &[TILES.into()]);
         own.emit(Retnq, &[]);
         (own.assembler.finish(), own.registers.spills * 8 * lanes * VECTORS)
     }
@@ -98,18 +111,31 @@ impl Emitter {
     }
 
     fn instruction(&mut self, position: usize, Instruction { action, operands }: &Instruction, needs_vector: bool) {
+        if let Action::Load(place, _) = *action
+            && self.is_tile[place]
+        {
+            return self.registers.leave_in_tile(position, place);
+        }
         let of = Vec::from_iter(operands.iter().map(|&operand| self.registers.locate(operand)));
         let has_mask = self.in_masks.is_some() && operands.first() == self.in_masks.as_ref();
         let slot = needs_vector.then(|| self.allocate(position, operands));
-        if let Action::Load(place, _) | Action::Gather(place, _) | Action::Store(place) | Action::StoreBits(place) =
-            *action
+        if let Action::Load(place, _)
+        | Action::Convert(place, _)
+        | Action::Gather(place, _)
+        | Action::Store(place)
+        | Action::StoreBits(place) = *action
+            && !self.is_tile[place]
         {
             self.emit(Mov_r64_rm64, &[RAX.into(), at(PLACES, place * size_of::<Address>())]);
+            if let Action::Load(_, format) | Action::Convert(_, format) = *action {
+                self.ask_ahead(place, format);
+            }
         }
         for vector in 0..VECTORS {
             let to = slot.map_or(self.temporary(0), |slot| self.register(slot, vector));
             match *action {
-                Action::Load(place, format) => self.load(to, place, format, vector),
+                Action::Load(_, format) => self.load(to, format, vector),
+                Action::Convert(_, format) => self.convert(to, format, vector),
                 Action::Gather(place, is_small) => self.gather(to, place, is_small, of[0], vector),
                 Action::Apply(Op::Select) if has_mask => {
                     let (otherwise, then) = (self.in_register(of[2], vector, 0), self.argument(of[1], vector));
@@ -117,9 +143,12 @@ impl Emitter {
                     self.assembler.masked(EVEX_Vblendmpd_zmm_k1z_zmm_zmmm512b64, K1 + vector as u32, &arguments);
                 }
                 Action::Apply(op) => self.apply(op, to, &of, vector),
-                Action::Store(_) => {
+                Action::Store(place) => {
                     let from = self.in_register(of[0], vector, 0);
-                    self.store(indexed(RAX, ROW, 8, 8 * self.lanes * vector), from);
+                    match self.is_tile[place] {
+                        true => self.store(self.argument(Location::Tile(place), vector), from),
+                        false => self.store(indexed(RAX, ROW, 8, 8 * self.lanes * vector), from),
+                    }
                 }
                 Action::StoreBits(_) => self.store_bits(of[0], has_mask, vector),
             }
@@ -143,11 +172,31 @@ impl Emitter {
         slot
     }
 
-    fn load(&mut self, to: Register, place: Place, format: Format, vector: usize) {
-        let (bytes, first) = (format as usize / 8, self.lanes * vector);
-        if format != Format::Bits && place < self.inputs && (first * bytes).is_multiple_of(64) {
-            self.emit(Prefetcht1_m8, &[indexed(RAX, ROW, bytes, (ROWS_AHEAD + first) * bytes)]);
+    fn ask_ahead(&mut self, place: Place, format: Format) {
+        let bytes = format as usize / 8;
+        if !std::mem::replace(&mut self.is_asked_for[place], true) {
+            for line in (0..self.lanes * VECTORS * bytes).step_by(64) {
+                self.emit(Prefetcht1_m8, &[indexed(RAX, ROW, bytes, ROWS_AHEAD * bytes + line)]);
+            }
         }
+    }
+
+    fn convert(&mut self, to: Register, format: Format, vector: usize) {
+        let bytes = format as usize / 8;
+        let mut ints = indexed(RAX, ROW, bytes, self.lanes * vector * bytes);
+        if format != Format::I32 {
+            let half = (if self.is_wide { YMM0 } else { XMM0 }) + (to as u32 - self.register(0, 0) as u32);
+            let codes = match format {
+                Format::I8 => [VEX_Vpmovsxbd_xmm_xmmm32, EVEX_Vpmovsxbd_ymm_k1z_xmmm64],
+                _ => [VEX_Vpmovsxwd_xmm_xmmm64, EVEX_Vpmovsxwd_ymm_k1z_xmmm128],
+            };
+            self.either(codes, &[half.into(), std::mem::replace(&mut ints, half.into())]);
+        }
+        self.either([VEX_Vcvtdq2pd_ymm_xmmm128, EVEX_Vcvtdq2pd_zmm_k1z_ymmm256b32_er], &[to.into(), ints]);
+    }
+
+    fn load(&mut self, to: Register, format: Format, vector: usize) {
+        let (bytes, first) = (format as usize / 8, self.lanes * vector);
         let codes = match format {
             Format::Bits if self.is_wide => {
                 return self.emit(VEX_Kmovb_kr_km8, &[(K1 + vector as u32).into(), indexed(RAX, BYTE, 1, vector)]);
@@ -291,6 +340,7 @@ impl Emitter {
         match location {
             Location::Slot(slot) => self.register(slot, vector).into(),
             Location::Spilled(spill) => at(SPILLS, 8 * self.lanes * (spill * VECTORS + vector)),
+            Location::Tile(place) => at(TILES, place * TILE_BYTES + 8 * self.lanes * vector),
             Location::Uniform(position) if self.is_wide => at(UNIFORMS, 8 * position).broadcast(),
             Location::Uniform(position) => at(UNIFORMS, 32 * position),
             Location::Mask => unreachable!("a mask that is read as a vector has been made one"),

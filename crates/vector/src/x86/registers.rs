@@ -1,12 +1,14 @@
 //! Which values are in registers. Where none is free, the value that is read last goes to memory, and stays there.
 
-use crate::program::{Instruction, Operand, readers};
+use crate::program::{Instruction, Operand, Place, readers};
 
 /// Where a value is. A **slot** is a few registers, one for each vector of the rows that a turn of the loop takes.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Location {
     Slot(usize),
     Spilled(usize),
+    /// It is read from its tile each time.
+    Tile(Place),
     Uniform(usize),
     /// It is only in the registers for masks.
     Mask,
@@ -25,6 +27,10 @@ impl Registers {
     pub fn new(code: &[Instruction], slots: usize) -> Self {
         let (locations, slots) = (vec![Location::Mask; code.len()], vec![None; slots]);
         Self { readers: readers(code), locations, slots, free_spills: Vec::new(), spills: 0 }
+    }
+
+    pub fn leave_in_tile(&mut self, position: usize, place: Place) {
+        self.locations[position] = Location::Tile(place);
     }
 
     pub fn locate(&self, operand: Operand) -> Location {

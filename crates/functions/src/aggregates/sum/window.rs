@@ -13,7 +13,7 @@ use crate::{
     Frames, Result, Signature,
     exact::{
         FloatSum, UnroundedSums, WideSum, float_terms,
-        grid::{Grid, exponents},
+        grid::{Grid, greatest_exponent},
         wide_terms,
     },
     ordering::fixed_ordinals,
@@ -90,7 +90,7 @@ fn on_grid(frames: &Frames, terms: &[f64]) -> Option<Vec<f64>> {
     let terms = valid.as_deref().unwrap_or(terms);
     // The parts of any frame must fit in a float.
     let part_bits = 52 - u64::from(terms.len().max(4).next_power_of_two().ilog2());
-    let grid = Grid::new(*exponents(terms).end(), part_bits).filter(|grid| !grid.with_remainder(terms).has_true())?;
+    let grid = Grid::new(greatest_exponent(terms), part_bits).filter(|grid| !grid.with_remainder(terms).has_true())?;
     let (mut totals, mut total) = (Vec::with_capacity(terms.len() + 1), [0.0; 2]);
     totals.push(total);
     totals.extend(terms.iter().map(move |&term| {
