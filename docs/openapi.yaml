@@ -1110,6 +1110,7 @@ components:
         rows_in: {type: integer}
         rows_out: {type: integer}
         expected_rows: {type: [integer, "null"], description: "In the loop: how many the planner expected in one iteration."}
+        rows_in_program: {type: integer, description: "Of the rows that it was given, those that a compiled program took."}
         rows_in_doubt: {type: integer, description: "In iterations that skipped rows: how many were run because of it."}
         fetch_bytes: {type: integer, description: "If it fetches by key: its requests and answers that crossed the network."}
         busy_s: {type: number}

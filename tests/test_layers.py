@@ -81,4 +81,7 @@ def test_the_answer_is_the_same(query, odd, plain, sharding, shuffling, tmp_path
     run = f"layers-{QUERIES.index(query)}-{odd}"
     cluster.command("run", workflow, "--data", data, "--out", tmp_path / "got", "--id", run)
     oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
-    assert "in layers" in cluster.command("explain", run).output
+    explanation = cluster.command("explain", run).output
+    assert "in layers" in explanation
+    if odd == "false" and query in (QUERIES[4], QUERIES[13]):
+        assert any("in layers" in line and "(compiled" in line for line in explanation.splitlines()), explanation

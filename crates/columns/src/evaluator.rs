@@ -18,7 +18,6 @@ pub struct Evaluator {
     dag: Dag,
     roots: Vec<NodeId>,
     kernels: Kernels,
-    is_lazy: bool,
 }
 
 impl Evaluator {
@@ -31,12 +30,7 @@ impl Evaluator {
     pub fn with_kernels(expressions: &[Expr], kernels: Kernels) -> Self {
         let mut builder = DagBuilder::default();
         let roots = expressions.iter().map(|expression| builder.add(expression)).collect();
-        Self { dag: builder.finish(), roots, kernels, is_lazy: false }
-    }
-
-    /// The same, but arithmetic on floats is put off until a result is read, and is then done in one pass with what reads it.
-    pub fn lazy(self) -> Self {
-        Self { is_lazy: true, ..self }
+        Self { dag: builder.finish(), roots, kernels }
     }
 
     /// Compiles the rule sets that the expressions use, as a lane starts. Where errors are tracked a bad one is an
@@ -129,11 +123,8 @@ impl Evaluator {
 
     fn at_once(&self, batch: &Batch, iteration: &Iteration) -> Result<Vec<Column>, EvalError> {
         let mut frame = Frame::new(&self.dag, batch, iteration, self.kernels);
-        let mut results = self.roots.iter().map(|&root| frame.value(root)).collect::<Result<Vec<_>, _>>()?;
-        frame.finish(results.iter().filter(|result| result.is_unread_formula()).map(Column::bytes).sum())?;
-        if !self.is_lazy {
-            Column::write_out(&mut results);
-        }
+        let results = self.roots.iter().map(|&root| frame.value(root)).collect::<Result<Vec<_>, _>>()?;
+        frame.finish()?;
         Ok(results)
     }
 }

@@ -52,8 +52,7 @@ pub use allocator::Allocator;
 pub use batch::Batch;
 pub use bounds::{Bounds, BoundsContext, BoundsEvaluator, Mask, RuleBounds};
 pub use column::{
-    Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, TILE_ROWS, Values, condense_runs,
-    constant_int, each_tile, is_stored_as_ints, runs_within,
+    Column, Dictionary, Int, IntSlice, Ints, Lineage, LookUp, Selection, Values, constant_int, is_stored_as_ints,
 };
 pub use eval::Kernels;
 pub use eval::failing_row::with_rows;

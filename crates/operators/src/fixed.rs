@@ -23,11 +23,6 @@ impl Computed {
         Self { evaluator: Some(Evaluator::with_kernels(&values, kernels)), inputs }
     }
 
-    /// See [`Evaluator::lazy`].
-    pub fn lazy(self) -> Self {
-        Self { evaluator: self.evaluator.map(Evaluator::lazy), ..self }
-    }
-
     /// The columns at these positions, whatever their types.
     pub fn columns(inputs: Vec<usize>) -> Self {
         Self { inputs, evaluator: None }

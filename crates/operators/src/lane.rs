@@ -48,6 +48,8 @@ pub struct OperatorStats {
     pub nanoseconds: u64,
     /// Where settled rows were skipped: those of the source that had to be run because of this operator.
     pub rows_in_doubt: u64,
+    /// Of the rows that it was given, those that a program took in its place.
+    pub rows_in_program: u64,
 }
 
 impl OperatorStats {
@@ -56,6 +58,7 @@ impl OperatorStats {
         self.rows_out += other.rows_out;
         self.nanoseconds += other.nanoseconds;
         self.rows_in_doubt += other.rows_in_doubt;
+        self.rows_in_program += other.rows_in_program;
     }
 }
 
@@ -552,6 +555,11 @@ impl Downstream<'_, '_> {
     /// Gives rows of the source to other `readers` than the lane's.
     pub fn divert(&mut self, readers: &mut Readers, batch: Batch) -> Result<()> {
         Downstream { iteration: self.iteration, position: None, readers, ledger: self.ledger }.emit(batch)
+    }
+
+    /// See [`OperatorStats::rows_in_program`].
+    pub fn count_in_program(&mut self, position: usize, rows: usize) {
+        self.ledger.stats[position].rows_in_program += rows as u64;
     }
 
     /// Fails if the worker has no room for so much more than the lane was last known to hold.

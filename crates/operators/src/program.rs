@@ -294,7 +294,7 @@ impl Compiler<'_> {
             Box::new(move |_| aggregate::start(spec.clone()))
         };
         match operator {
-            Operator::Project(values) => starter(Project::evaluator(values, kernels), Project),
+            Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
             Operator::Filter(condition) => {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels};
-use baton_plan::{EvalError, Expr};
+use baton_columns::{Batch, Column, Evaluator, Iteration};
+use baton_plan::EvalError;
 
 use crate::{
     Result,
@@ -13,17 +13,6 @@ use crate::{
 };
 
 pub(crate) struct Project(pub Arc<Evaluator>);
-
-impl Project {
-    /// Its arithmetic is left to whoever reads the results, so that a stage makes one pass over its rows. A lane is
-    /// supervised only between operators, so very many values are computed here.
-    pub fn evaluator(values: &[Expr], kernels: Kernels) -> Evaluator {
-        const MOST_PUT_OFF: usize = 32;
-        let evaluator = Evaluator::with_kernels(values, kernels);
-        let computed = values.iter().filter(|value| value.as_column().is_none());
-        if computed.count() <= MOST_PUT_OFF { evaluator.lazy() } else { evaluator }
-    }
-}
 
 impl Operation for Project {
     fn bind(&self, iteration: &Iteration) -> Result<()> {

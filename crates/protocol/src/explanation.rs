@@ -215,6 +215,9 @@ pub struct Operator {
     pub rows_out: u64,
     /// In the iterations that skipped rows: how many of the source's rows were run because of this operator.
     pub rows_in_doubt: u64,
+    /// Of the rows that it was given, those that a compiled program took in its place.
+    #[serde(default)]
+    pub rows_in_program: u64,
     /// In the loop: how many the planner expected it to give in one iteration, if that was a guess or a count.
     pub expected_rows: Option<u64>,
     /// If it fetches by key: the size of the requests and the answers that have crossed the network.

@@ -82,7 +82,12 @@ fn describe_stage(explanation: &Explanation, stage: &Stage, lines: &mut Vec<Stri
             blocked.map(|blocked| format!("  (backpressure: lanes waited {blocked} for credit)")).unwrap_or_default();
         let doubt =
             (operator.rows_in_doubt > 0).then(|| format!("  (kept {} rows in doubt)", rows(operator.rows_in_doubt)));
-        let line = format!("  {}{blocked}{}", operator.line, doubt.unwrap_or_default());
+        let compiled = match 100 * u128::from(operator.rows_in_program) / u128::from(operator.rows_in.max(1)) {
+            0 => String::new(),
+            95.. => "  (compiled)".to_owned(),
+            percent => format!("  (compiled for {percent}% of its rows)"),
+        };
+        let line = format!("  {}{compiled}{blocked}{}", operator.line, doubt.unwrap_or_default());
         lines.push(row(&rows(operator.rows_out), &sent, &network, &time(operator.busy_s), &line));
     }
     describe_skipping(stage, lines);

@@ -7,20 +7,17 @@ mod concat;
 mod convert;
 mod dictionary;
 mod fixed;
-mod formula;
+mod floats;
 pub(crate) mod gather;
 mod hits;
 mod ints;
 mod look_up;
-mod operand;
 mod overwrite;
 mod overwrite_texts;
-mod program;
 mod scrub;
 mod selection;
 mod serial;
 mod share;
-pub(crate) mod tiles;
 mod values;
 mod weak;
 pub(crate) mod width;
@@ -44,20 +41,18 @@ pub(crate) use convert::{int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use fixed::Lineage;
-pub(crate) use formula::Step;
 pub(crate) use hits::Hits;
 pub use ints::{Int, IntSlice, Ints};
 pub use look_up::LookUp;
 use parking_lot::Mutex;
 pub use selection::Selection;
 pub(crate) use serial::Serial;
-pub use tiles::{TILE_ROWS, condense_runs, each_tile, runs_within};
 pub use values::Values;
 pub(crate) use weak::WeakColumn;
 
 /// Values of one of the plan's types. Cheap to clone.
 ///
-/// A constant, or the result of [`Column::take`], of `rules_hit` or of arithmetic on floats, is written out only when
+/// A constant, or the result of [`Column::take`] or of `rules_hit`, is written out only when
 /// [`Column::values`] or [`Column::nulls`] first needs that, and then once for all its clones.
 #[derive(Clone)]
 pub struct Column(Arc<Inner>);
@@ -88,7 +83,6 @@ enum Recipe {
     Constant(ScalarValue),
     Taken(Column, Selection),
     Hits(Hits),
-    Formula(Box<formula::Formula>),
 }
 
 #[derive(Clone, Debug)]
@@ -178,11 +172,7 @@ impl Column {
 
     /// Which rows are valid, or `None` if all are.
     pub fn nulls(&self) -> Option<&NullBuffer> {
-        match &self.0.form {
-            Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.as_ref(),
-            _ if self.is_surely_valid() => None,
-            _ => self.stored().nulls.as_ref(),
-        }
+        if self.is_surely_valid() { None } else { self.stored().nulls.as_ref() }
     }
 
     /// Whether it is known to have no NULL, without being read.
@@ -193,7 +183,6 @@ impl Column {
                 Form::Stored(stored) => stored.nulls.is_none(),
                 Form::Deferred(_, stored) if let Some(stored) = stored.get() => stored.nulls.is_none(),
                 Form::Deferred(Recipe::Constant(value), _) => !value.is_null(),
-                Form::Deferred(Recipe::Formula(formula), _) => formula.nulls.is_none(),
                 Form::Deferred(Recipe::Taken(from, selection), _) if selection.nulls().is_none() => {
                     column = from;
                     continue;
@@ -334,7 +323,6 @@ impl Column {
             (Some(value), _) if self.data_type().is_nested() => value.size() + self.written_bytes(),
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
-            _ if self.is_unread_formula() => size_of::<f64>() * self.rows(),
             _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),
             _ => {
                 self.0.bytes.get_or_init(|| self.values().bytes())
@@ -358,10 +346,6 @@ impl Column {
                     Recipe::Constant(value) => convert::expand(value, self.rows()),
                     Recipe::Taken(from, selection) => gather::take(from, selection),
                     Recipe::Hits(hits) => hits.lists(self.rows()),
-                    Recipe::Formula(formula) => {
-                        let floats = tiles::collect(&[self]).remove(0);
-                        Stored::new(Values::Float(floats), formula.nulls.clone())
-                    }
                 })
             }),
         }

@@ -32,14 +32,9 @@ impl Budget {
 
     /// Called after each step.
     pub fn check(&self) -> Result<(), EvalError> {
-        self.check_with(0)
-    }
-
-    /// The same, as if the thread held so many more bytes.
-    pub fn check_with(&self, bytes: usize) -> Result<(), EvalError> {
         check_wanted()?;
         match ROOM.get() {
-            Some((before, most)) if thread_bytes().wrapping_sub(before) + bytes as isize > most as isize => {
+            Some((before, most)) if thread_bytes().wrapping_sub(before) > most as isize => {
                 Err(EvalError::NoRoom(format!("its expressions hold over {} MiB at once", most >> 20)))
             }
             _ => Ok(()),

@@ -95,9 +95,9 @@ impl<'a> Frame<'a> {
         self.budget.check().is_ok()
     }
 
-    /// Fails if results that have yet to be written out, of so many bytes, would pass the budget.
-    pub fn finish(self, pending_bytes: usize) -> Result<(), EvalError> {
-        self.budget.check_with(pending_bytes)
+    /// Fails if its results have passed the budget.
+    pub fn finish(self) -> Result<(), EvalError> {
+        self.budget.check()
     }
 
     fn node(&mut self, id: NodeId) -> Result<Column, Stop> {

@@ -38,10 +38,7 @@ pub(crate) fn choose(branches: &[(Column, BooleanBuffer)], data_type: &DataType)
         && (data_type == &DataType::Float64 || !matches!(value.values(), Values::Arrow(_)))
     {
         let valid = NullBuffer::union(value.nulls(), Some(&NullBuffer::new(chosen.clone())));
-        return match value.is_unread_formula() {
-            true => floats::blend(chosen, value, null, valid),
-            false => Some(Column::new(data_type.clone(), value.values().clone(), valid)),
-        };
+        return Some(Column::new(data_type.clone(), value.values().clone(), valid));
     }
     match data_type {
         DataType::Boolean => {

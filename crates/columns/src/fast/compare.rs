@@ -15,9 +15,8 @@ use super::{both_valid, operand::IntOperand};
 use crate::{
     Column, Int, Values,
     column::width::{TEXT_FACTOR, most_bytes},
-    column::{constant_int, tiles, with_width},
-    simd::{self, Op},
-    with_ints,
+    column::{constant_int, with_width},
+    simd, with_ints,
 };
 
 /// Every comparison is one of these, with its sides swapped or its result negated.
@@ -117,8 +116,17 @@ fn slots(test: Test, left: &Column, right: &Column) -> Option<BooleanBuffer> {
         (data_type, _) if data_type != right.data_type() => None,
         (DataType::Boolean, Test::Equal) => Some(!&(left.bools()? ^ right.bools()?)),
         (DataType::Boolean, Test::Greater) => Some(left.bools()? & &right.bools()?.not()),
-        (DataType::Float64, Test::Equal) => Some(tiles::compare(Op::Equal, left, right)),
-        (DataType::Float64, Test::Greater) => Some(tiles::compare(Op::Greater, left, right)),
+        // NaN is the greatest, and equals itself.
+        (DataType::Float64, Test::Equal) => {
+            Some(simd::zip_bits(left.float_side()?, right.float_side()?, rows, |x, y| {
+                (x == y) | x.is_nan() & y.is_nan()
+            }))
+        }
+        (DataType::Float64, Test::Greater) => {
+            Some(simd::zip_bits(left.float_side()?, right.float_side()?, rows, |x, y| {
+                (x > y) | x.is_nan() & !y.is_nan()
+            }))
+        }
         (DataType::Utf8, _) if [left, right].iter().all(|side| side.has_more_text_than(most_text)) => None,
         (DataType::Utf8, _) => texts(test, left, right),
         _ => Some(ints(test, IntOperand::new(left)?, IntOperand::new(right)?, rows)),

@@ -1,6 +1,6 @@
-//! Arithmetic and functions of `Float64`. Most give a formula, which is computed once it is read.
+//! Arithmetic and functions of `Float64`, a step at a time, for what no program takes.
 
-use std::sync::Arc;
+use std::hint::select_unpredictable as select;
 
 use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
@@ -12,37 +12,37 @@ use datafusion_expr::Operator;
 
 use super::both_valid;
 use crate::{
-    Column, Ints,
-    column::{Step, constant_int},
-    simd::{self, Op, Side},
+    Column, Int, Ints,
+    column::constant_int,
+    simd::{self, Side},
+    with_ints,
 };
 
 pub(super) fn binary(operator: Operator, left: &Column, right: &Column) -> Option<Column> {
     match operator {
-        Operator::Plus => zip(Op::Add, left, right),
-        Operator::Minus => zip(Op::Subtract, left, right),
-        Operator::Multiply => zip(Op::Multiply, left, right),
-        Operator::Divide => zip(Op::Divide, left, right),
+        Operator::Plus => zip(left, right, |x, y| x + y),
+        Operator::Minus => zip(left, right, |x, y| x - y),
+        Operator::Multiply => zip(left, right, |x, y| x * y),
+        Operator::Divide => zip(left, right, |x, y| x / y),
         _ => None,
     }
 }
 
 pub(super) fn negate(column: &Column) -> Option<Column> {
-    apply(Op::Negate, column)
+    map(column, |x| -x)
 }
 
 pub(super) fn from_ints(column: &Column) -> Option<Column> {
-    let constant = |value: f64| Column::constant(value.into(), column.rows());
     if let Some((once, cycle)) = column.as_cycle() {
         return Some(from_ints(once)?.take(cycle));
     }
-    match column.bools() {
-        Some(bools) => blend(bools, &constant(1.0), &constant(0.0), column.nulls().cloned()),
-        None => {
-            let ints = column.ints().filter(|_| column.data_type().is_integer())?;
-            Some(Column::formula(Step::Cast(ints.clone()), &[], column.nulls().cloned()))
-        }
-    }
+    let floats = match column.bools() {
+        Some(bools) => simd::blend(bools, Side::Constant(1.0), Side::Constant(0.0)),
+        None => with_ints!(column.ints().filter(|_| column.data_type().is_integer())?, |ints| {
+            simd::map(ints, |int| int.wide() as f64)
+        }),
+    };
+    Some(Column::from_floats(floats, column.nulls().cloned()))
 }
 
 /// `chosen` in the rows whose bit is set, and `other` in the rest.
@@ -52,7 +52,7 @@ pub(super) fn blend(
     other: &Column,
     nulls: Option<NullBuffer>,
 ) -> Option<Column> {
-    Some(Column::formula(Step::Blend(simd::Words::new(mask)), &[floats(chosen)?, floats(other)?], nulls))
+    Some(Column::from_floats(simd::blend(mask, chosen.float_side()?, other.float_side()?), nulls))
 }
 
 pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Column> {
@@ -62,7 +62,7 @@ pub(super) fn range_bucket(column: &Column, buckets: RangeBuckets) -> Option<Col
 
 pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
     match (name, arguments) {
-        ("abs", [x]) => apply(Op::Abs, x),
+        ("abs", [x]) => map(x, f64::abs),
         ("floor", [x]) => map(x, f64::floor),
         ("trunc", [x]) => map(x, f64::trunc),
         ("ceil", [x]) => map(x, f64::ceil),
@@ -72,23 +72,21 @@ pub(super) fn function(name: &str, arguments: &[Column]) -> Option<Column> {
             let factor = 10u64.pow(digits as u32) as f64;
             map(x, move |x| if (x * factor).is_infinite() { x } else { (x * factor).round() / factor })
         }
-        ("signum", [x]) => apply(Op::Sign, x),
+        ("signum", [x]) => map(x, |x| select(0.0 < x, 1.0, select(x < 0.0, -1.0, x + 0.0))),
         ("nanvl", [x, y]) if y.nulls().is_none() => {
             blend(&simd::bits(x.floats()?, f64::is_nan), y, x, x.nulls().cloned())
         }
-        ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => apply(Op::Root, x),
-        ("exp", [x]) => apply(Op::Exp, x),
-        ("ln", [x]) => apply(Op::Ln, x),
-        ("log2" | "log" | "log10" | "tanh", [x]) => {
-            let kernel = simd::slice_kernel(name)?;
-            let step = Step::Call(Arc::new(move |values| kernel(values, &[])));
-            Some(Column::formula(step, &[floats(x)?], x.nulls().cloned()))
+        ("sqrt", [x]) if !simd::bits(x.floats()?, |x| x < 0.0).has_true() => map(x, f64::sqrt),
+        ("exp" | "ln" | "log2" | "log" | "log10" | "tanh", [x]) => {
+            let mut values = x.floats()?.to_vec();
+            simd::slice_kernel(name)?(&mut values, &[]);
+            Some(Column::from_floats(values, x.nulls().cloned()))
         }
         ("log", [base, x]) if let Some(&ScalarValue::Float64(Some(base))) = base.as_constant() => {
-            let unit = Column::constant(simd::log10(base).into(), x.rows());
-            zip(Op::Divide, &function("log10", std::slice::from_ref(x))?, &unit)
+            let unit = simd::log10(base);
+            map(&function("log10", std::slice::from_ref(x))?, move |x| x / unit)
         }
-        ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => apply(Op::Square, x),
+        ("power", [x, y]) if y.as_constant() == Some(&ScalarValue::from(2.0)) => map(x, |x| x * x),
         ("power", [x, y]) => power(x, y),
         _ => None,
     }
@@ -102,36 +100,26 @@ fn power(bases: &Column, exponents: &Column) -> Option<Column> {
     Some(Column::from_floats(powers, both_valid(bases, exponents)))
 }
 
+/// As in Arrow's total order, NaN is the greatest, and -0 is less than 0.
 pub(super) fn extreme(is_least: bool, left: &Column, right: &Column) -> Option<Column> {
-    zip(if is_least { Op::Least } else { Op::Greatest }, left, right)
+    if is_least {
+        zip(left, right, |x, y| {
+            select(x == y, f64::from_bits(x.to_bits() | y.to_bits()), select((x < y) | y.is_nan(), x, y))
+        })
+    } else {
+        zip(left, right, |x, y| {
+            select(x == y, f64::from_bits(x.to_bits() & y.to_bits()), select((x > y) | x.is_nan(), x, y))
+        })
+    }
 }
 
-fn floats(column: &Column) -> Option<&Column> {
-    (column.data_type() == &DataType::Float64).then_some(column)
-}
-
-fn apply(op: Op, column: &Column) -> Option<Column> {
-    Some(Column::formula(Step::Apply(op), &[floats(column)?], column.nulls().cloned()))
-}
-
-fn zip(op: Op, left: &Column, right: &Column) -> Option<Column> {
-    Some(Column::formula(Step::Apply(op), &[floats(left)?, floats(right)?], both_valid(left, right)))
-}
-
-/// For a function that has no instruction.
 #[inline(always)]
-fn map(column: &Column, f: impl Fn(f64) -> f64 + Copy + Send + Sync + 'static) -> Option<Column> {
-    let kernel = move |values: &mut [f64]| {
-        simd::vectorised(
-            #[inline(always)]
-            move |_| {
-                // A copy of its own tells the compiler that writing a value cannot change what `f` has captured.
-                let f = f;
-                for value in values {
-                    *value = f(*value);
-                }
-            },
-        )
-    };
-    Some(Column::formula(Step::Call(Arc::new(kernel)), &[floats(column)?], column.nulls().cloned()))
+fn zip(left: &Column, right: &Column, f: impl Fn(f64, f64) -> f64) -> Option<Column> {
+    let values = simd::zip(left.float_side()?, right.float_side()?, left.rows(), f);
+    Some(Column::from_floats(values, both_valid(left, right)))
+}
+
+#[inline(always)]
+fn map(column: &Column, f: impl Fn(f64) -> f64) -> Option<Column> {
+    Some(Column::from_floats(simd::map(column.floats()?, f), column.nulls().cloned()))
 }

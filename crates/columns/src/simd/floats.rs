@@ -43,7 +43,6 @@ impl<R: Register, const N: usize> Floats<R, N> {
     inlined! {
         pub fn from_bits(bits: u64) -> Self { f64::from_bits(bits).into() }
         pub fn abs(self) -> Self { self & Self::from_bits(u64::MAX >> 1) }
-        pub fn sqrt(self) -> Self { each!(|at| self.0[at].sqrt()) }
         pub fn scale(self, power: Self) -> Self { each!(|at| self.0[at].scale(power.0[at])) }
         pub fn min(self, other: Self) -> Self { each!(|at| self.0[at].min(other.0[at])) }
         pub fn max(self, other: Self) -> Self { each!(|at| self.0[at].max(other.0[at])) }
@@ -113,24 +112,6 @@ impl<R: Register, const N: usize> Floats<R, N> {
             // SAFETY: the caller's promise.
             unsafe { first.cast::<R>().add(at).write_unaligned(self.0[at]) };
         }
-    }
-
-    /// # Safety
-    ///
-    /// See [`Register::from_ints`].
-    #[inline(always)]
-    pub unsafe fn from_ints<const BYTES: usize>(first: *const u8) -> Self {
-        // SAFETY: the caller's promise.
-        unsafe { each!(|at| R::from_ints::<BYTES>(first.add(at * R::LANES * BYTES))) }
-    }
-
-    /// # Safety
-    ///
-    /// See [`Register::look_up`].
-    #[inline(always)]
-    pub unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
-        // SAFETY: the caller's promise.
-        unsafe { each!(|at| self.0[at].look_up::<IS_SMALL>(table)) }
     }
 }
 

@@ -10,9 +10,6 @@ pub(super) const NOT_AT_MOST: i32 = 22;
 /// Adding this rounds a small float to an integer, and leaves that in the low bits.
 pub(super) const ROUNDER: f64 = (3u64 << 51) as f64;
 
-/// A table of at most so many values is looked up in registers.
-pub(crate) const SMALL_TABLE_ROWS: usize = 16;
-
 /// A wide one may be named only by [`with_floats`](super::floats::with_floats), which has proof that the processor has it.
 pub(super) trait Register: Copy {
     const LANES: usize;
@@ -23,7 +20,6 @@ pub(super) trait Register: Copy {
     fn mul(self, other: Self) -> Self;
     fn div(self, other: Self) -> Self;
     fn mul_add(self, factor: Self, term: Self) -> Self;
-    fn sqrt(self) -> Self;
     /// `other`, unless this is less.
     fn min(self, other: Self) -> Self;
     /// `other`, unless this is greater.
@@ -118,16 +114,6 @@ pub(super) trait Register: Copy {
         }
         bits
     }
-
-    /// # Safety
-    ///
-    /// There is an integer of so many `BYTES` for each lane.
-    unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self;
-
-    /// # Safety
-    ///
-    /// Each lane is a position in `table`. One that `IS_SMALL` is padded to [`SMALL_TABLE_ROWS`].
-    unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self;
 }
 
 /// Methods that must be inlined, or they would not be compiled for their caller's instructions.
@@ -149,7 +135,6 @@ impl Register for f64 {
         fn mul(self, other: Self) -> Self { self * other }
         fn div(self, other: Self) -> Self { self / other }
         fn mul_add(self, factor: Self, term: Self) -> Self { f64::mul_add(self, factor, term) }
-        fn sqrt(self) -> Self { f64::sqrt(self) }
         fn min(self, other: Self) -> Self { if self < other { self } else { other } }
         fn max(self, other: Self) -> Self { if self > other { self } else { other } }
         fn and(self, other: Self) -> Self { f64::from_bits(self.to_bits() & other.to_bits()) }
@@ -171,21 +156,6 @@ impl Register for f64 {
         }
         fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self {
             select_unpredictable(bits >> first & 1 == 1, then, otherwise)
-        }
-        unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
-            // SAFETY: the caller's promise.
-            unsafe {
-                match BYTES {
-                    1 => at.cast::<i8>().read().into(),
-                    2 => at.cast::<i16>().read().into(),
-                    4 => at.cast::<i32>().read().into(),
-                    _ => at.cast::<i64>().read() as f64,
-                }
-            }
-        }
-        unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
-            // SAFETY: the caller's promise.
-            unsafe { table.add(self.to_int_unchecked::<i32>() as usize).read() }
         }
     }
 }
@@ -255,7 +225,6 @@ mod wide {
             fn mul(self, other: Self) -> Self { Self(unsafe { _mm256_mul_pd(self.0, other.0) }) }
             fn div(self, other: Self) -> Self { Self(unsafe { _mm256_div_pd(self.0, other.0) }) }
             fn mul_add(self, by: Self, term: Self) -> Self { Self(unsafe { _mm256_fmadd_pd(self.0, by.0, term.0) }) }
-            fn sqrt(self) -> Self { Self(unsafe { _mm256_sqrt_pd(self.0) }) }
             fn min(self, other: Self) -> Self { Self(unsafe { _mm256_min_pd(self.0, other.0) }) }
             fn max(self, other: Self) -> Self { Self(unsafe { _mm256_max_pd(self.0, other.0) }) }
             fn and(self, other: Self) -> Self { Self(unsafe { _mm256_and_pd(self.0, other.0) }) }
@@ -301,27 +270,6 @@ mod wide {
                 let signs = unsafe { _mm256_sllv_epi64(_mm256_set1_epi64x(bits as i64), shifts) };
                 Self(unsafe { _mm256_blendv_pd(otherwise.0, then.0, _mm256_castsi256_pd(signs)) })
             }
-            unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
-                Self(unsafe {
-                    match BYTES {
-                        1 => _mm256_cvtepi32_pd(_mm_cvtepi8_epi32(_mm_loadu_si32(at))),
-                        2 => _mm256_cvtepi32_pd(_mm_cvtepi16_epi32(_mm_loadu_si64(at))),
-                        4 => _mm256_cvtepi32_pd(_mm_loadu_si128(at.cast())),
-                        _ => {
-                            let [a, b, c, d] = at.cast::<[i64; 4]>().read();
-                            _mm256_setr_pd(a as f64, b as f64, c as f64, d as f64)
-                        }
-                    }
-                })
-            }
-            unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
-                // Many of these processors take far longer for a gather.
-                unsafe {
-                    let [a, b, c, d] = std::mem::transmute::<__m128i, [u32; 4]>(_mm256_cvttpd_epi32(self.0));
-                    let at = |position: u32| table.add(position as usize).read();
-                    Self(_mm256_setr_pd(at(a), at(b), at(c), at(d)))
-                }
-            }
         }
     }
 
@@ -358,7 +306,6 @@ mod wide {
             fn witness(self) -> Self { self }
             fn may_be_rounded(self, witness: Self, _: f64) -> bool { self.test::<EQUAL>(witness) != 0xff }
             fn scale(self, power: Self) -> Self { Self(unsafe { _mm512_scalef_pd(self.0, power.0) }) }
-            fn sqrt(self) -> Self { Self(unsafe { _mm512_sqrt_pd(self.0) }) }
             fn min(self, other: Self) -> Self { Self(unsafe { _mm512_min_pd(self.0, other.0) }) }
             fn max(self, other: Self) -> Self { Self(unsafe { _mm512_max_pd(self.0, other.0) }) }
             fn and(self, other: Self) -> Self { Self(unsafe { _mm512_and_pd(self.0, other.0) }) }
@@ -385,26 +332,6 @@ mod wide {
             }
             fn blend(bits: u64, first: usize, then: Self, otherwise: Self) -> Self {
                 Self(unsafe { _mm512_mask_blend_pd((bits >> first) as u8, otherwise.0, then.0) })
-            }
-            unsafe fn from_ints<const BYTES: usize>(at: *const u8) -> Self {
-                Self(unsafe {
-                    match BYTES {
-                        1 => _mm512_cvtepi64_pd(_mm512_cvtepi8_epi64(_mm_loadu_si64(at))),
-                        2 => _mm512_cvtepi64_pd(_mm512_cvtepi16_epi64(_mm_loadu_si128(at.cast()))),
-                        4 => _mm512_cvtepi32_pd(_mm256_loadu_si256(at.cast())),
-                        _ => _mm512_cvtepi64_pd(_mm512_loadu_si512(at.cast())),
-                    }
-                })
-            }
-            unsafe fn look_up<const IS_SMALL: bool>(self, table: *const f64) -> Self {
-                Self(unsafe {
-                    if IS_SMALL {
-                        let (low, high) = (_mm512_loadu_pd(table), _mm512_loadu_pd(table.add(8)));
-                        _mm512_permutex2var_pd(low, _mm512_cvttpd_epi64(self.0), high)
-                    } else {
-                        _mm512_i64gather_pd::<8>(_mm512_cvttpd_epi64(self.0), table)
-                    }
-                })
             }
         }
     }

@@ -3,7 +3,7 @@
 mod bounds;
 mod build;
 mod fetching;
-mod formulas;
+mod floats;
 mod kernels;
 mod layers;
 mod letters;

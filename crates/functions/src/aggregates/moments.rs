@@ -11,7 +11,10 @@ use arrow::{
     buffer::NullBuffer,
     datatypes::DataType,
 };
-use baton_columns::{Column, Kernels, simd};
+use baton_columns::{
+    Column, Kernels,
+    simd::{self, Side},
+};
 use num_bigint::BigInt;
 
 use super::sum::FloatSums;
@@ -250,11 +253,12 @@ impl Terms {
             }
             floats = copies.into_iter().map(Into::into).collect();
         }
-        let mut floats = Vec::from_iter(floats.into_iter().map(|values| Column::from_floats(values, None)));
         for &[one, other] in statistic.products() {
-            floats.extend(floats[one].exact_product(&floats[other]));
+            let (x, y, rows) = (Side::Slots(&floats[one]), Side::Slots(&floats[other]), floats[one].len());
+            let parts = [simd::zip(x, y, rows, |x, y| x * y), simd::zip(x, y, rows, |x, y| x.mul_add(y, -(x * y)))];
+            floats.extend(parts.map(Into::into));
         }
-        Ok(Self { floats, outliers })
+        Ok(Self { floats: floats.into_iter().map(|values| Column::from_floats(values, None)).collect(), outliers })
     }
 }
 

@@ -9,8 +9,8 @@ use std::{
 };
 
 use baton_columns::{
-    Column, condense_runs,
-    simd::{self, Cuts, Cutter, Fit, MOST_PART_BITS, STEP_ROWS, Simd},
+    Column,
+    simd::{self, Cuts, Cutter, Fit, MOST_PART_BITS, RunSum, STEP_ROWS, Simd},
 };
 
 use super::{
@@ -18,7 +18,10 @@ use super::{
     grid::{Grid, Parts, greatest_exponent, minus},
     parts::{MOST_SUMS, PartsTable, places_of},
 };
-use crate::{Grouping, grouping::PLACES};
+use crate::{
+    Grouping,
+    grouping::{PLACES, runs},
+};
 
 /// A grid has room for terms that are 2 to this power times as large as any in the batch that it is made for.
 const SLACK_BITS: u64 = 4;
@@ -68,7 +71,7 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
     let mut ids;
     let targets = match grouping {
         Grouping::Runs { groups, starts } if groups.len() * LONG_RUN_ROWS <= terms[0].rows() => {
-            return condense_runs(terms, starts, |at, run, term| sums[at].sums[groups[run] as usize].add(term));
+            return add_long_runs(sums, terms, groups, starts);
         }
         Grouping::Runs { groups, starts } => Targets::Runs(groups, starts),
         _ => {
@@ -97,6 +100,25 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
             #[inline(always)]
             |simd| add_steps(simd, table, &mut members, &targets),
         );
+    }
+}
+
+fn add_long_runs(sums: &mut [&mut GroupedSums], terms: &[&Column], groups: &[u32], starts: &[u32]) {
+    // A `sum` and an `avg` often have the same terms.
+    for (first, own) in terms.iter().enumerate().filter(|(at, own)| !terms[..*at].iter().any(|other| other.ptr_eq(own)))
+    {
+        let (floats, mut sum, mut condensed) = (own.floats().expect("they are floats"), RunSum::default(), Vec::new());
+        for (group, rows) in runs(groups, starts) {
+            simd::vectorised(
+                #[inline(always)]
+                |simd| sum.add(simd, &floats[rows], &mut condensed),
+            );
+            sum.finish(&mut condensed);
+            for (sums, _) in sums.iter_mut().zip(terms).skip(first).filter(|(_, other)| other.ptr_eq(own)) {
+                condensed.iter().for_each(|&term| sums.sums[group].add(term));
+            }
+            condensed.clear();
+        }
     }
 }
 
@@ -261,7 +283,7 @@ mod tests {
         for count in 1..=9 {
             let mut all = Vec::from_iter((0..count).map(|_| (GroupedSums::default(), vec![FloatSum::default(); 200])));
             for groups in [1, 3, 3, 64, 64, 65, 65, 200, 200, 200] {
-                let (rows, run_rows) = (random.random_range(1..3000), [1, 1, 6, 500][random.random_range(0..4)]);
+                let (rows, run_rows) = (random.random_range(1..3000), [1, 1, 6, 700][random.random_range(0..4)]);
                 let starts = Vec::from_iter((0..rows).step_by(run_rows).chain([rows]));
                 let ids = starts[1..].iter().map(|_| random.random_range(0..groups)).collect();
                 let grouping = if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
@@ -292,7 +314,9 @@ mod tests {
                 let mut sums = GroupedSums::default();
                 let mut added = Vec::new();
                 // More than a grid has room for, in runs and scattered, while the groups become many.
-                for (groups, run_rows) in [(1, 40_000), (1, 40_000), (3, 1), (3, 300), (100, 5), (100, 1)] {
+                for (groups, run_rows) in
+                    [(1, 40_000), (1, 40_000), (3, 1), (3, 300), (3, 1), (3, 1), (100, 5), (100, 1)]
+                {
                     let mut term = |row: u64| {
                         let greatest: u64 = exponent - if row < 1024 { SLACK_BITS.min(exponent) } else { 0 };
                         let exponent = greatest - random.random_range(0..=spread.min(greatest));

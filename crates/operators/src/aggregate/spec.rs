@@ -62,7 +62,7 @@ impl AggregateSpec {
             aggregation: aggregation.clone(),
             phase,
             is_streaming: is_streaming && kernels == Kernels::Fast,
-            values: Evaluator::with_kernels(&values, kernels).lazy(),
+            values: Evaluator::with_kernels(&values, kernels),
             kernels,
             latest_groups: AtomicUsize::new(0),
             starts_partitioned: AtomicBool::new(false),

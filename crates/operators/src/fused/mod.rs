@@ -43,7 +43,6 @@ use self::{
 use crate::{
     Result,
     lane::{Downstream, Node},
-    layers::Layers,
 };
 
 /// A smaller batch would not repay the start of a program.
@@ -108,7 +107,7 @@ impl Fusion {
     }
 
     fn run(&mut self, batch: Batch, root: usize, next: &mut Downstream) -> Result<()> {
-        if batch.rows() < LEAST_ROWS || self.has_given_up() || Layers::of(batch.columns()).is_some() {
+        if batch.rows() < LEAST_ROWS || self.has_given_up() {
             return next.push_unfused(root, batch);
         }
         if let Some((trace, bound)) = self.trace(&batch, root, next)?
@@ -117,10 +116,10 @@ impl Fusion {
             self.successes += 1;
             // The time so far is the first operator's.
             next.visit(&[root], &mut |_, _| Ok(()))?;
-            trace
-                .counts
-                .iter()
-                .for_each(|&(position, copies)| next.count(position, copies.map(|it| it * batch.rows())));
+            for &(position, copies) in &trace.counts {
+                next.count(position, copies.map(|it| it * batch.rows()));
+                next.count_in_program(position, copies[0].max(1) * batch.rows());
+            }
             self.sums.commit(&trace.sums, &bound, next)?;
             return trace.results.deliver(&columns, batch.rows(), next);
         }

@@ -113,7 +113,7 @@ impl Bound {
                 let values = evaluator.evaluate_unless_wide(&Batch::new(at(arguments), rows), next.iteration);
                 unless_failed(values)?.map(|values| self.columns.extend(values)).is_some()
             }
-            Step::AreDistinct(key) => Layers::by_key(&at(key), rows).is_some(),
+            Step::AreDistinct(key) => Layers::by_key(&at(key), rows).is_some_and(|layers| layers.count == 1),
             Step::Ascends(table) => changes_if_sorted(&at(&[*table]), self.columns[*table].rows())
                 .is_some_and(|changes| !changes.has_false()),
             Step::Runs(key) => long_runs(&at(key), rows).map(|starts| self.runs.push(starts)).is_some(),

@@ -6,7 +6,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_columns::{Batch, Column, Int, Ints, Selection, simd};
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, simd};
 use baton_plan::Columns;
 use baton_vector::{Output, Program, Tiles, Uniform, Workspace};
 
@@ -15,7 +15,7 @@ use super::{
     recipe::{Bound, Slot},
     trace::{Cell, Field, Position, Tracer},
 };
-use crate::{Result, lane::Downstream};
+use crate::{Result, lane::Downstream, layers::Layers};
 
 /// Integers whose range is wider are measured, as it is then far wider than they are.
 const LOOSE_SPAN: u64 = 1 << 32;
@@ -163,12 +163,19 @@ impl Results {
             let mut own = Vec::from_iter(sources.iter().map(|&source| columns[source].clone()));
             let kept = own.pop_if(|_| *exit == Exit::Filter).map(|condition| condition.true_rows());
             let (batch, (reader, parent)) = (Batch::new(own, rows), path.split_last().expect("a path has a step"));
-            match (exit, kept) {
-                (_, Some(kept)) if !kept.has_true() => Ok(()),
-                (_, Some(kept)) => next.visit(path, &mut |_, next| next.emit(batch.filter(&kept))),
-                (Exit::Push, _) => next.visit(parent, &mut |_, next| next.give(*reader, &batch)),
-                _ => next.visit(path, &mut |aggregate, next| aggregate.push(batch.clone(), next)),
+            let layers = Layers::of(batch.columns());
+            if let Some(kept) = kept {
+                let rows =
+                    || layers.as_ref().map_or_else(|| batch.filter(&kept), |layers| layers.filter(&batch, &kept));
+                return if kept.has_true() { next.visit(path, &mut |_, next| next.emit(rows())) } else { Ok(()) };
             }
+            // Only a batch in layers may be larger than others.
+            let step = if layers.is_some() { rows } else { BATCH_ROWS };
+            let mut slices = (0..rows).step_by(step).map(|first| batch.slice(first, step.min(rows - first)));
+            slices.try_for_each(|slice| match exit {
+                Exit::Push => next.visit(parent, &mut |_, next| next.give(*reader, &slice)),
+                _ => next.visit(path, &mut |aggregate, next| aggregate.push(slice.clone(), next)),
+            })
         })
     }
 }

@@ -62,7 +62,7 @@ impl FusionSpec {
         kernels: Kernels,
     ) -> Self {
         let (arguments, operator) = arguments.unzip();
-        let arguments = arguments.map(|values| (values.clone(), Evaluator::with_kernels(&values, kernels).lazy()));
+        let arguments = arguments.map(|values| (values.clone(), Evaluator::with_kernels(&values, kernels)));
         let depth = 1 + readers.iter().map(|reader| reader.depth).max().unwrap_or(0);
         let (computes, passes_on) = match &pipe.operator {
             _ if kernels == Kernels::Plain || depth > MOST_DEPTH => (None, false),

@@ -69,7 +69,7 @@ impl Layers {
     pub fn filter(&self, batch: &Batch, mask: &BooleanBuffer) -> Batch {
         let Some(rows) = self.only_rows(mask) else { return batch.filter(mask) };
         let pick = |column: &Column| self.of_group(column).unwrap_or_else(|| column.take(&rows));
-        Batch::new(batch.columns().iter().map(|column| column.picked_by(&pick)).collect(), self.groups)
+        Batch::new(batch.columns().iter().map(pick).collect(), self.groups)
     }
 
     /// The row of each group, if `mask` has just one.

@@ -53,7 +53,7 @@ impl WindowSpec {
         Self {
             window: window.clone(),
             partition_by: evaluator(window.partition_by.iter().collect()),
-            order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()).lazy(),
+            order_by: evaluator(window.order_by.iter().map(|key| &key.value).collect()),
             keys: evaluator(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).collect()),
             arguments: window.calls.iter().map(|call| evaluator(call.function.arguments())).collect(),
             is_streaming,

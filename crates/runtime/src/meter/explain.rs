@@ -111,6 +111,7 @@ impl Figures<'_> {
                 rows_out: figures.rows_out,
                 fetch_bytes: figures.network_bytes,
                 rows_in_doubt: figures.rows_in_doubt,
+                rows_in_program: figures.rows_in_program,
                 expected_rows: row_counter.map(|row_counter| row_counter.expected_rows),
                 busy_s: figures.busy_s + edge.map_or(0.0, |edge| self.reading.edges[edge].encoding_s),
                 edge,

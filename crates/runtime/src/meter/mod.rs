@@ -195,6 +195,7 @@ impl Meter {
                 rows_out: stats.rows_out,
                 network_bytes: 0,
                 rows_in_doubt: stats.rows_in_doubt,
+                rows_in_program: stats.rows_in_program,
                 busy_s,
             });
         }

@@ -81,6 +81,8 @@ pub(super) struct OperatorReading {
     /// Of a fetch: its requests and its answers.
     pub network_bytes: u64,
     pub rows_in_doubt: u64,
+    #[serde(default)]
+    pub rows_in_program: u64,
     pub busy_s: f64,
 }
 
@@ -250,6 +252,7 @@ impl OperatorReading {
         self.rows_out += other.rows_out;
         self.network_bytes += other.network_bytes;
         self.rows_in_doubt += other.rows_in_doubt;
+        self.rows_in_program += other.rows_in_program;
         self.busy_s += other.busy_s;
     }
 }

@@ -61,11 +61,7 @@ impl Calls {
         }
         let each = || positions.iter().map(|&call| &spec.aggregation.calls[call].arguments);
         let arguments: Vec<Expr> = each().flatten().cloned().collect();
-        Self {
-            arguments: Computed::new(&arguments, spec.kernels).lazy(),
-            widths: each().map(Vec::len).collect(),
-            positions,
-        }
+        Self { arguments: Computed::new(&arguments, spec.kernels), widths: each().map(Vec::len).collect(), positions }
     }
 
     /// The arguments of each call, given all of them.
