@@ -10,8 +10,22 @@ use hashbrown::HashMap;
 
 use crate::{Op, quotients::Quotients};
 
-/// A table of at most so many rows is looked up in registers.
-pub const SMALL_TABLE_ROWS: usize = 16;
+/// How many rows a table may have. The smaller ones are looked up in registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum TableSize {
+    Tiny = 8,
+    /// Only with AVX-512.
+    Small = 16,
+    Any,
+}
+
+impl TableSize {
+    /// The least that has room for so many rows.
+    pub fn of(rows: usize) -> Self {
+        [Self::Tiny, Self::Small].into_iter().find(|size| rows <= *size as usize).unwrap_or(Self::Any)
+    }
+}
 
 const SIGN: u64 = 1 << 63;
 pub(crate) type NodeId = u32;
@@ -55,8 +69,7 @@ pub(crate) enum Kind {
     Constant(u64),
     Parameter(u32),
     Load(u32, Format),
-    /// From this input, which may be small.
-    Gather(u32, bool),
+    Gather(u32, TableSize),
     Apply(Op),
     Call(Kernel),
 }
@@ -74,7 +87,7 @@ pub(crate) struct Node {
 pub(crate) enum InputKind {
     Rows(Format),
     Runs,
-    Table { is_small: bool },
+    Table(TableSize),
 }
 
 /// Where a value's rows go.
@@ -153,8 +166,8 @@ impl Builder {
     }
 
     /// Makes the next input a table, and gives its number for [`Value::look_up`].
-    pub fn table(&self, is_small: bool) -> u32 {
-        self.add_input(InputKind::Table { is_small })
+    pub fn table(&self, size: TableSize) -> u32 {
+        self.add_input(InputKind::Table(size))
     }
 
     /// How many values there are so far.
@@ -217,7 +230,39 @@ impl Builder {
             (Op::Select, FALSE, ..) => c,
             (Op::Select, ..) if b == c => b,
             (Op::Select, _, TRUE, FALSE) => a,
-            _ => self.node(Kind::Apply(op), &sorted[..operands.len()]),
+            (Op::Select, _, FALSE, TRUE) => !a,
+            _ => self.shortcut(op, sorted).unwrap_or_else(|| self.node(Kind::Apply(op), &sorted[..operands.len()])),
+        }
+    }
+
+    /// The same bits in fewer steps.
+    fn shortcut<'a>(&'a self, op: Op, [a, b, c]: [Value<'a>; 3]) -> Option<Value<'a>> {
+        let opposite = |value: Value<'a>| {
+            value.operands_of(Op::Xor).filter(|of| of[1].as_word() == Some(u64::MAX)).map(|of| of[0])
+        };
+        let is_less = |x, y| a.operands_of(Op::Less).is_some_and(|of| of[..2] == [x, y]);
+        match (op, opposite(a), opposite(b)) {
+            (Op::Xor, Some(a), _) if b.as_word() == Some(u64::MAX) => Some(a),
+            (Op::And, Some(a), _) => Some(b.unless(a)),
+            (Op::And, _, Some(b)) => Some(a.unless(b)),
+            (Op::AndNot, Some(a), _) => Some(a & b),
+            (Op::Select, Some(a), _) => Some(a.select(c, b)),
+            (Op::Select, ..) if is_less(b, c) => Some(b.zip(Op::Min, c)),
+            (Op::Select, ..) if is_less(c, b) => Some(b.zip(Op::Max, c)),
+            (Op::Select, ..) => None,
+            // What follows from a choice of two constants is another such choice.
+            _ => {
+                let [mask, ..] = [a, b, c].iter().find_map(|operand| operand.operands_of(Op::Select))?;
+                let side = |side: usize| {
+                    let word = |of: Value| {
+                        of.operands_of(Op::Select)
+                            .filter(|of| of[0] == mask)
+                            .map_or(of.as_word(), |of| of[side].as_word())
+                    };
+                    Some(self.word(op.apply(word(a)?, word(b)?, word(c)?)))
+                };
+                Some(mask.select(side(1)?, side(2)?))
+            }
         }
     }
 }
@@ -241,6 +286,14 @@ impl<'a> Value<'a> {
     /// Whether it follows from constants and parameters alone.
     pub fn is_uniform(self) -> bool {
         self.builder.0.borrow().nodes[self.id as usize].is_uniform
+    }
+
+    /// If it is the result of `op`. The last is repeated for those that it lacks.
+    fn operands_of(self, op: Op) -> Option<[Self; 3]> {
+        let Node { kind: Kind::Apply(own), arguments, .. } = &self.builder.0.borrow().nodes[self.id as usize] else {
+            return None;
+        };
+        (*own == op).then(|| [0, 1, 2].map(|at| self.builder.at(arguments[at.min(arguments.len() - 1)])))
     }
 
     pub(crate) fn phase(self) -> usize {
@@ -291,8 +344,8 @@ impl<'a> Value<'a> {
     /// The word at this position of a [table](Builder::table). A position beyond it gives some word.
     pub fn look_up(self, table: u32) -> Self {
         let kind = self.builder.0.borrow().inputs[table as usize];
-        let InputKind::Table { is_small } = kind else { panic!("that input is no table") };
-        self.builder.node(Kind::Gather(table, is_small), &[self])
+        let InputKind::Table(size) = kind else { panic!("that input is no table") };
+        self.builder.node(Kind::Gather(table, size), &[self])
     }
 
     /// `kernel` of this, and of its second argument if it has one.

@@ -3,7 +3,7 @@
 //! The processor looks only so far ahead. In a short loop that reaches the next rows, whose steps do not wait for these.
 
 use crate::{
-    Format, Op,
+    Format, Op, TableSize,
     program::{Action, Instruction, Operand, Place},
 };
 
@@ -60,7 +60,7 @@ fn latency(action: Action) -> usize {
         Action::Load(..) | Action::Store(_) | Action::StoreBits(_) => 0,
         Action::Apply(Op::And | Op::Or | Op::Xor | Op::AndNot | Op::SubtractInts | Op::SignBit) => 1,
         Action::Apply(Op::Add | Op::Subtract | Op::Select) => 3,
-        Action::Apply(Op::Divide | Op::Root) | Action::Gather(_, false) => 15,
+        Action::Apply(Op::Divide | Op::Root) | Action::Gather(_, TableSize::Any) => 15,
         _ => 4,
     }
 }

@@ -26,7 +26,7 @@ mod run;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-pub use builder::{Builder, Format, Kernel, Output, SMALL_TABLE_ROWS, Uniform, Value};
+pub use builder::{Builder, Format, Kernel, Output, TableSize, Uniform, Value};
 pub use op::Op;
 pub use program::{Backend, Program};
 pub use run::{Input, Tiles, Workspace};

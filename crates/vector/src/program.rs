@@ -6,7 +6,7 @@
 use hashbrown::HashMap;
 
 use crate::{
-    Builder, Format, Kernel, Op,
+    Builder, Format, Kernel, Op, TableSize,
     builder::{Graph, InputKind, Kind, NodeId, OutputKind},
     chains,
     interpreter::Interpreted,
@@ -26,13 +26,15 @@ pub enum Backend {
 /// Says which input, output or tile an instruction reads or writes. They are numbered in that order.
 pub(crate) type Place = usize;
 
+/// The position of zero among the uniform values.
+pub(crate) const ZERO: usize = 0;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Action {
     Load(Place, Format),
     /// Narrow integers, as floats.
     Convert(Place, Format),
-    /// From a table, which may be small.
-    Gather(Place, bool),
+    Gather(Place, TableSize),
     Apply(Op),
     Store(Place),
     StoreBits(Place),
@@ -166,7 +168,8 @@ struct Scheduler<'a> {
 
 impl<'a> Scheduler<'a> {
     fn new(graph: &'a Graph) -> Self {
-        let (uniforms, uniform_at, tiles, stores, followers) = Default::default();
+        let (uniforms, (uniform_at, tiles, stores, followers)) =
+            (vec![(Kind::Constant(0), [0; 3])], Default::default());
         let (outputs, made) = (graph.outputs.iter().map(|(_, kind)| *kind).collect(), vec![None; graph.nodes.len()]);
         Self { graph, uniforms, uniform_at, outputs, tiles, made, stores, followers }
     }
@@ -241,7 +244,9 @@ impl<'a> Scheduler<'a> {
                 due.push(missing);
                 continue;
             }
-            if !self.uniform_at.contains_key(&id) {
+            if matches!(node.kind, Kind::Constant(0)) {
+                self.uniform_at.insert(id, ZERO);
+            } else if !self.uniform_at.contains_key(&id) {
                 let argument = |at: usize| node.arguments.get(at).map_or(0, |id| self.uniform_at[id]);
                 self.uniforms.push((node.kind, [0, 1, 2].map(argument)));
                 self.uniform_at.insert(id, self.uniforms.len() - 1);
@@ -279,7 +284,7 @@ impl<'a> Scheduler<'a> {
                 {
                     (Action::Convert(input as Place, format), &[][..])
                 }
-                Kind::Gather(input, is_small) => (Action::Gather(input as Place, is_small), &node.arguments[..]),
+                Kind::Gather(input, size) => (Action::Gather(input as Place, size), &node.arguments[..]),
                 Kind::Apply(op) => (Action::Apply(op), &node.arguments[..]),
                 _ => unreachable!("it is uniform, or a call has left it in a tile"),
             };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    Format, Output, Program, SMALL_TABLE_ROWS, Uniform,
+    Format, Output, Program, TableSize, Uniform,
     builder::{InputKind, Kind, OutputKind},
     program::Engine,
 };
@@ -123,12 +123,10 @@ impl Workspace {
                     steps.push((place, TILE_ROWS / 8 * format as usize));
                 }
                 (Input::Runs(values, starts), InputKind::Runs) => runs.push((place, values, starts, (0, 0))),
-                (Input::Table(values), InputKind::Table { is_small }) => {
+                (Input::Table(values), InputKind::Table(size)) => {
                     places[place].last = u32::try_from(values.len().wrapping_sub(1)).expect("a table has a row").into();
-                    if is_small {
-                        let (copy, rest) = tile(place, SMALL_TABLE_ROWS).split_at_mut(values.len());
-                        copy.iter_mut().zip(values).for_each(|(word, value)| *word = value.to_bits());
-                        rest.fill(0);
+                    if size != TableSize::Any {
+                        copy_table(values, size, tile(place, 32));
                     } else {
                         places[place].at = values.as_ptr().cast_mut().cast();
                     }
@@ -235,6 +233,17 @@ fn words_of(kind: OutputKind, rows: usize) -> usize {
         OutputKind::Tile => 0,
         OutputKind::Words => rows,
         OutputKind::Bits => rows.div_ceil(64),
+    }
+}
+
+/// Sixteen words, and then the low halves of the first eight, and their high halves.
+fn copy_table(values: &[f64], size: TableSize, tile: &mut [u64]) {
+    assert!(values.len() <= size as usize);
+    tile.fill(0);
+    tile.iter_mut().zip(values).for_each(|(word, value)| *word = value.to_bits());
+    for pair in 0..4 {
+        let (even, odd) = (tile[2 * pair], tile[2 * pair + 1]);
+        (tile[16 + pair], tile[20 + pair]) = (even << 32 >> 32 | odd << 32, even >> 32 | odd >> 32 << 32);
     }
 }
 

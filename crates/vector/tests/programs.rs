@@ -1,6 +1,6 @@
 //! Random programs give, on every back end, what their operations give row by row.
 
-use baton_vector::{Backend, Builder, Format, Input, Kernel, Op, Value, Workspace};
+use baton_vector::{Backend, Builder, Format, Input, Kernel, Op, TableSize, Value, Workspace};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const BACKENDS: [Backend; 3] = [Backend::Interpreter, Backend::Avx2, Backend::Avx512];
@@ -81,7 +81,7 @@ impl<'a> Maker<'a> {
                 let table = table[..self.random.random_range(1..=40)].to_vec();
                 let positions = self.ints(0..table.len() as i64);
                 let rows = positions.1.iter().map(|&at| table[at as usize].to_bits()).collect();
-                let value = positions.0.look_up(builder.table(table.len() <= 16));
+                let value = positions.0.look_up(builder.table(TableSize::of(table.len())));
                 self.data.push(Data::Table(table));
                 (value, rows)
             }
@@ -128,7 +128,21 @@ impl<'a> Maker<'a> {
         let [arithmetic, test, logic] =
             [&arithmetic[..], &[Equal, Less, AtMost, NotEqual, NotAtMost], &[And, Or, Xor, AndNot]]
                 .map(|ops| *ops.choose(random).unwrap());
-        match random.random_range(0..20) {
+        match random.random_range(0..25) {
+            // The builder has shortcuts for these.
+            20 => self.masks.push(self.apply(Xor, &[m, &self.masks[0]])),
+            21 => self.floats.push(self.apply(Select, &[&self.apply(Less, &[a, b]), a, b])),
+            22 => self.floats.push(self.apply(Select, &[&self.apply(Less, &[b, a]), a, b])),
+            23 | 24 => {
+                let [one, other] = &[(); 2]
+                    .map(|()| *AWKWARD[..5].choose(random).unwrap())
+                    .map(|it| (self.builder.float(it), vec![it.to_bits(); self.rows]));
+                self.floats.extend([
+                    self.apply(Select, &[m, a, one]),
+                    self.apply(Select, &[m, other, b]),
+                    self.apply(Select, &[m, one, other]),
+                ]);
+            }
             0..3 => self.masks.push(self.apply(test, &[a, b])),
             3 => self.masks.push(self.apply(logic, &[m, n])),
             4..6 => self.floats.push(self.apply(Select, &[m, a, b])),
@@ -249,10 +263,36 @@ fn a_quotient_has_the_bits_of_a_division_or_fails_its_guard() {
 }
 
 #[test]
+fn a_quotient_of_products_has_those_bits_too() {
+    let (mut random, mut workspace, mut passed) = (StdRng::seed_from_u64(1), Workspace::default(), 0);
+    for round in 0..percent() as usize * 20 {
+        let mut any = |bits: i32| random.random_range(-2.0..2.0) * 2f64.powi(random.random_range(-bits..bits));
+        let (centre, divisor, is_scaled) = (any([150, 400][round % 2]), any(130).abs(), round % 3 == 0);
+        let xs =
+            Vec::from_iter((0..70u64).map(|at| f64::from_bits(centre.to_bits() + at * at * at)).chain([0.0, any(400)]));
+        let builder = Builder::hopeful();
+        let (x, parameters) = (builder.input(Format::Words), [builder.parameter(), builder.parameter()]);
+        (x + 1.0).over(parameters[1], false);
+        let square = (x - parameters[0]) * (x - parameters[0]);
+        let output = (if is_scaled { square * x } else { square }).over(parameters[1], false).to_words();
+        let (program, bytes) =
+            (builder.finish(BACKENDS[round / 6 % 3]), Vec::from_iter(xs.iter().flat_map(|x| x.to_le_bytes())));
+        if workspace.bind(&program, &[centre, divisor].map(f64::to_bits))
+            && workspace.run(&program, &[Input::Rows(&bytes)], xs.len(), |_| {})
+        {
+            let want = |x: f64| ((x - centre) * (x - centre) * if is_scaled { x } else { 1.0 } / divisor).to_bits();
+            assert!(xs.iter().zip(workspace.take(output)).all(|(x, got)| same(got, want(*x))), "round {round}");
+            passed += 1;
+        }
+    }
+    assert!(passed > percent() * 2);
+}
+
+#[test]
 fn a_position_beyond_a_table_reads_nothing_else() {
-    for (backend, rows) in BACKENDS.into_iter().flat_map(|backend| [(backend, 3), (backend, 100)]) {
+    for (backend, rows) in BACKENDS.into_iter().flat_map(|backend| [3, 12, 100].map(|rows| (backend, rows))) {
         let builder = Builder::default();
-        let output = builder.input(Format::Words).look_up(builder.table(rows <= 16)).to_words();
+        let output = builder.input(Format::Words).look_up(builder.table(TableSize::of(rows))).to_words();
         let (program, mut workspace) = (builder.finish(backend), Workspace::default());
         let positions = Vec::from_iter([-1, i64::MIN, i64::MAX, 100, 1 << 32].into_iter().flat_map(i64::to_le_bytes));
         let inputs = [Input::Rows(&positions), Input::Table(&vec![7.0; rows])];

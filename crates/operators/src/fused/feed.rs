@@ -5,15 +5,12 @@ use arrow::{
     datatypes::{DataType, ToByteSlice},
 };
 use baton_columns::{Column, Int, IntSlice, Ints, Selection, Values, simd, with_ints};
-use baton_vector::{Builder, Format, Input, Op, SMALL_TABLE_ROWS, Value};
+use baton_vector::{Builder, Format, Input, Op, TableSize, Value};
 
 use super::number::{Number, is_whole, word_of};
 
 /// A table of integers is turned into floats if the batch has so many rows for each of its own.
 const ROWS_PER_CONVERTED: usize = 8;
-
-/// A table that fits in registers is looked up there, unless its positions have runs of so many rows.
-const RUN_ROWS: usize = 2048;
 
 /// What a program reads of a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,8 +39,7 @@ enum Storage {
     Rows,
     /// Floats that are looked up, at positions in the form's format.
     Runs,
-    SmallLookUp,
-    LookUp,
+    LookUp(TableSize),
     Table,
 }
 
@@ -107,18 +103,14 @@ impl Feeds {
         let is_simple = !selection.is_filter() && selection.nulls().is_none() && selection.period().is_none();
         let has_values = is_simple && (is_small || is_at_hand) && table.nulls().is_none();
         let (values, positions) = (has_values.then(|| self.floats(table))??, selection.positions());
-        let is_in_registers = table.rows() <= SMALL_TABLE_ROWS;
-        if let Some(starts) = selection
-            .long_runs()
-            .filter(|it| !is_in_registers || (it.len() - 1) * RUN_ROWS <= column.rows().max(RUN_ROWS))
-        {
+        if let Some(starts) = selection.long_runs() {
             let value = |&start: &u32| values[positions.get(start as usize) as usize];
             self.held.push(Held::Runs(starts[..starts.len() - 1].iter().map(value).collect(), selection.clone()));
             return Some((Storage::Runs, Format::Words));
         }
         let format = self.add_ints(positions);
         self.held.push(Held::Table(values));
-        Some((if is_in_registers { Storage::SmallLookUp } else { Storage::LookUp }, format))
+        Some((Storage::LookUp(TableSize::of(table.rows())), format))
     }
 
     fn add_table(&mut self, table: &Column) -> Option<Storage> {
@@ -184,10 +176,10 @@ impl Form {
             Rows if has_range => builder.input(self.format).map(Op::FromInt),
             Rows => builder.input(self.format),
             Runs => builder.runs(),
-            SmallLookUp | LookUp => builder.input(self.format).look_up(builder.table(self.storage == SmallLookUp)),
+            LookUp(size) => builder.input(self.format).look_up(builder.table(size)),
             Table => {
                 rows.extend((0..column.rows()).map(|_| builder.parameter()));
-                table = builder.table(column.rows() <= SMALL_TABLE_ROWS);
+                table = builder.table(TableSize::of(column.rows()));
                 builder.word(0)
             }
         };

@@ -161,7 +161,7 @@ fn constant(like: Number, value: f64) -> Number {
 }
 
 fn from_bool(x: Number) -> Number {
-    Number { valid: x.valid, ..Number::whole(x.value & 1.0, [0.0, 1.0]) }
+    Number { valid: x.valid, ..Number::whole(x.value.select(1.0, 0.0), [0.0, 1.0]) }
 }
 
 /// Halves go away from zero.
@@ -250,7 +250,11 @@ fn call<'a>(name: &str, all: &[Number<'a>], own: &DataType, live: Value<'a>) -> 
         "ceil" => x.map(Op::Ceiling),
         "trunc" => x.map(Op::Truncate),
         "round" => round(x),
-        "signum" => x.builder().float(0.0).zip(Op::Less, x).select(1.0, x.zip(Op::Less, 0.0).select(-1.0, x + 0.0)),
+        // Two factors make even the least float greater than one. A zero loses its sign, and a NaN stays.
+        "signum" => {
+            let (large, one) = ((x * 1e300).mul_add(1e300, 0.0), x.builder().float(1.0));
+            one.zip(Op::Min, (-one).zip(Op::Max, large))
+        }
         "nanvl" => last.is_never_null().then(|| x.zip(Op::NotEqual, x).select(y, x))?,
         "sqrt" => ((x.zip(Op::Less, 0.0) & live & first.valid).forbid(), x.map(Op::Root)).1,
         "power" if y.as_float() == Some(2.0) => return Some(first.with_both(last, x * x)),

@@ -14,9 +14,9 @@ use super::{
     registers::{Location, Registers},
 };
 use crate::{
-    Format, Op,
+    Format, Op, TableSize,
     op::ROUNDER,
-    program::{Action, Instruction, Operand, Place},
+    program::{Action, Instruction, Operand, Place, ZERO},
     run::{Address, Strip, TILE_BYTES, tile_strips},
 };
 
@@ -136,7 +136,7 @@ impl<'a> Emitter<'a> {
             match *action {
                 Action::Load(_, format) => self.load(to, format, vector),
                 Action::Convert(_, format) => self.convert(to, format, vector),
-                Action::Gather(place, is_small) => self.gather(to, place, is_small, of[0], vector),
+                Action::Gather(place, size) => self.gather(to, place, size, of[0], vector),
                 Action::Apply(Op::Select) if has_mask => {
                     let (otherwise, then) = (self.in_register(of[2], vector, 0), self.argument(of[1], vector));
                     let arguments = [to.into(), otherwise.into(), then];
@@ -202,9 +202,11 @@ impl<'a> Emitter<'a> {
                 return self.emit(VEX_Kmovb_kr_km8, &[(K1 + vector as u32).into(), indexed(RAX, BYTE, 1, vector)]);
             }
             Format::Bits => {
-                let own_bits = at(CONSTANTS, 32 * vector);
-                self.emit(VEX_Vpbroadcastb_ymm_xmmm8, &[to.into(), indexed(RAX, BYTE, 1, 0)]);
-                self.emit(VEX_Vpand_ymm_ymm_ymmm256, &[to.into(), to.into(), own_bits]);
+                let (own_bits, byte) = (at(CONSTANTS, 32 * vector), self.temporary(1));
+                if vector == 0 {
+                    self.emit(VEX_Vpbroadcastb_ymm_xmmm8, &[byte.into(), indexed(RAX, BYTE, 1, 0)]);
+                }
+                self.emit(VEX_Vpand_ymm_ymm_ymmm256, &[to.into(), byte.into(), own_bits]);
                 return self.emit(VEX_Vpcmpeqq_ymm_ymm_ymmm256, &[to.into(), to.into(), own_bits]);
             }
             Format::I8 => [VEX_Vpmovsxbq_ymm_xmmm32, EVEX_Vpmovsxbq_zmm_k1z_xmmm64],
@@ -235,9 +237,17 @@ impl<'a> Emitter<'a> {
         self.emit([Mov_rm8_r8, Or_rm8_r8][vector], &[indexed(RAX, BYTE, 1, 0), R11L.into()]);
     }
 
-    fn gather(&mut self, to: Register, place: Place, is_small: bool, positions: Location, vector: usize) {
+    fn gather(&mut self, to: Register, place: Place, size: TableSize, positions: Location, vector: usize) {
         let (clamped, other) = (self.temporary(0), self.temporary(1));
-        if is_small && self.is_wide {
+        if size == TableSize::Tiny && !self.is_wide {
+            // The halves of a word are looked up apart.
+            let positions = self.in_register(positions, vector, 0);
+            self.emit(VEX_Vpshufd_ymm_ymmm256_imm8, &[other.into(), positions.into(), Argument::Byte(0xa0)]);
+            self.emit(VEX_Vpermd_ymm_ymm_ymmm256, &[to.into(), other.into(), at(RAX, 128)]);
+            self.emit(VEX_Vpermd_ymm_ymm_ymmm256, &[other.into(), other.into(), at(RAX, 160)]);
+            return self
+                .emit(VEX_Vpblendd_ymm_ymm_ymmm256_imm8, &[to.into(), to.into(), other.into(), Argument::Byte(0xaa)]);
+        } else if size != TableSize::Any && self.is_wide {
             if vector == 0 {
                 self.either(MOVE, &[other.into(), at(RAX, 0)]);
             }
@@ -261,6 +271,10 @@ impl<'a> Emitter<'a> {
 
     fn apply(&mut self, op: Op, to: Register, of: &[Location], vector: usize) {
         match (op, of) {
+            (Op::Select, &[mask, then, Location::Uniform(ZERO)]) => self.apply(Op::And, to, &[mask, then], vector),
+            (Op::Select, &[mask, Location::Uniform(ZERO), otherwise]) => {
+                self.apply(Op::AndNot, to, &[mask, otherwise], vector)
+            }
             (Op::Select, &[mask, then, otherwise]) if !self.is_wide => {
                 let (otherwise, mask) = (self.in_register(otherwise, vector, 0), self.in_register(mask, vector, 1));
                 let arguments = [to.into(), otherwise.into(), self.argument(then, vector), mask.into()];
