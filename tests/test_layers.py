@@ -83,5 +83,5 @@ def test_the_answer_is_the_same(query, odd, plain, sharding, shuffling, tmp_path
     oracle.compare(tmp_path / "want", tmp_path / "got", exact=True)
     explanation = cluster.command("explain", run).output
     assert "in layers" in explanation
-    if odd == "false" and query in (QUERIES[4], QUERIES[13]):
+    if odd == "false" and query in (QUERIES[4], QUERIES[9], QUERIES[13], QUERIES[15]):
         assert any("in layers" in line and "(compiled" in line for line in explanation.splitlines()), explanation

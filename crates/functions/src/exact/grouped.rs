@@ -9,8 +9,9 @@ use std::{
 };
 
 use baton_columns::{
-    Column,
+    Column, Int, Ints,
     simd::{self, Cuts, Cutter, Fit, MOST_PART_BITS, RunSum, STEP_ROWS, Simd},
+    with_ints,
 };
 
 use super::{
@@ -63,6 +64,8 @@ enum Targets<'a> {
     Runs(&'a [u32], &'a [u32]),
     /// Each row's place in a [`PartsTable`], where each group has so many places.
     Places(&'a [u32], usize),
+    /// The same where each has one. They are widened a step at a time, so that reading them overlaps with the rest.
+    Numbers(&'a Ints),
 }
 
 /// Adds each column of floats to its sums.
@@ -74,6 +77,7 @@ pub(crate) fn add_together(grouping: &Grouping, sums: &mut [&mut GroupedSums], t
             return add_long_runs(sums, terms, groups, starts);
         }
         Grouping::Runs { groups, starts } => Targets::Runs(groups, starts),
+        Grouping::Numbers(numbers) if places_of(groups) == 1 => Targets::Numbers(numbers),
         _ => {
             ids = grouping.ids();
             if places_of(groups) > 1 {
@@ -133,12 +137,24 @@ struct Member<'a> {
 fn add_steps(simd: Simd, table: &mut PartsTable, members: &mut [&mut Member], targets: &Targets) {
     let (rows, mut cuts) = (members[0].terms.len(), <[Cuts; MOST_SUMS]>::default());
     match *targets {
-        Targets::Places(places, _) => {
-            for (places, first) in places.chunks(STEP_ROWS).zip((0..).step_by(STEP_ROWS)) {
-                for member in &mut *members {
-                    member.cut::<false>(simd, &mut cuts[member.position], table, targets, first..first + places.len());
+        Targets::Places(..) | Targets::Numbers(_) => {
+            let mut widened = [0; STEP_ROWS];
+            for own in (0..rows).step_by(STEP_ROWS).map(|first| first..rows.min(first + STEP_ROWS)) {
+                if let Targets::Numbers(numbers) = targets {
+                    with_ints!(numbers, |numbers| {
+                        for (place, number) in widened.iter_mut().zip(&numbers[own.clone()]) {
+                            *place = number.wide() as u32;
+                        }
+                    })
                 }
-                table.scatter(simd, &cuts, places);
+                for member in &mut *members {
+                    member.cut::<false>(simd, &mut cuts[member.position], table, targets, own.clone());
+                }
+                table.scatter(
+                    simd,
+                    &cuts,
+                    if let Targets::Places(places, _) = targets { &places[own] } else { &widened[..own.len()] },
+                );
             }
         }
         Targets::Runs(groups, starts) => {
@@ -242,6 +258,7 @@ impl Targets<'_> {
     fn group(&self, row: usize) -> usize {
         match self {
             Self::Runs(groups, starts) => groups[starts.partition_point(|&start| start as usize <= row) - 1] as usize,
+            Self::Numbers(numbers) => numbers.get(row) as usize,
             Self::Places(positions, places) => positions[row] as usize >> places.ilog2(),
         }
     }
@@ -286,7 +303,11 @@ mod tests {
                 let (rows, run_rows) = (random.random_range(1..3000), [1, 1, 6, 700][random.random_range(0..4)]);
                 let starts = Vec::from_iter((0..rows).step_by(run_rows).chain([rows]));
                 let ids = starts[1..].iter().map(|_| random.random_range(0..groups)).collect();
-                let grouping = if run_rows == 1 { Grouping::Ids(ids) } else { Grouping::Runs { groups: ids, starts } };
+                let grouping = match Vec::<u32>::into_iter(ids) {
+                    ids if run_rows > 1 => Grouping::Runs { groups: ids.collect(), starts },
+                    ids if rows % 2 == 0 => Grouping::Ids(ids.collect()),
+                    ids => Grouping::Numbers(Ints::new(Vec::from_iter(ids.map(i64::from))).narrowed()),
+                };
                 let (mut present, mut columns) = (Vec::new(), Vec::new());
                 for (sums, want) in &mut all {
                     sums.sums.resize_with(groups as usize, FloatSum::default);

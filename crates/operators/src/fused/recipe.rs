@@ -20,16 +20,21 @@ pub(super) type Slot = usize;
 
 /// What a join has for some rows.
 pub(crate) enum Matches {
-    /// Each has the row beside it in this batch.
-    Beside(Batch),
+    /// Each has the row beside it in each of these batches.
+    Beside(Vec<Batch>),
     /// Each has all rows of this batch, which are several.
     All(Batch),
+}
+
+impl Matches {
+    /// A join is unrolled if each row has at most so many.
+    pub const MOST: usize = 128;
 }
 
 /// Each has an outcome. Where it is not said, that is whether the step has worked.
 #[derive(PartialEq)]
 pub(super) enum Step {
-    /// Adds the right's columns. The left's are these, or NULLs. The outcome is how many matches each row has, or zero.
+    /// Adds the columns of its [`Matches`]. The left's are these, or NULLs. The outcome is how many matches each row has, or zero.
     Join(Path, Vec<Result<Slot, DataType>>),
     /// Adds one row of a table's column, as a constant.
     Repeat(Slot, usize),
@@ -101,11 +106,11 @@ impl Bound {
                     unless_failed(join.matches(&left, next)).map(|it| found = it.flatten())
                 })?;
                 let (count, right) = match found {
-                    Some(Matches::Beside(right)) => (1, right),
-                    Some(Matches::All(right)) => (right.rows(), right),
+                    Some(Matches::Beside(right)) => (right.len(), right),
+                    Some(Matches::All(right)) => (right.rows(), vec![right]),
                     None => return Ok(0),
                 };
-                self.columns.extend_from_slice(right.columns());
+                self.columns.extend(right.iter().flat_map(Batch::columns).cloned());
                 return Ok(count);
             }
             Step::Repeat(table, row) => (self.columns.push(self.columns[*table].repeat(*row, rows)), true).1,

@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
+use arrow::datatypes::DataType;
 use baton_columns::{Evaluator, Kernels};
 use baton_plan::{Aggregation, Columns, Expr, ExprKind, JoinKind, Operator, Pipe, Reuse};
 use parking_lot::Mutex;
@@ -31,7 +32,9 @@ pub(crate) struct FusionSpec {
     pub arguments: Option<(Vec<Expr>, Evaluator)>,
     /// Whether the region unrolls a join, and so must know that it has all rows of their keys.
     pub(super) needs_whole_keys: bool,
-    /// Whether the region has arithmetic that is worth a program, and how many operators in a row it has.
+    /// Whether it has arithmetic that is worth a program.
+    pub(super) is_wide: bool,
+    /// Whether the region may have any, or an unrolled join, and how many operators in a row it has.
     computes: bool,
     depth: usize,
     traces: Mutex<Vec<Arc<Trace>>>,
@@ -88,6 +91,7 @@ impl FusionSpec {
             read,
             arguments,
             needs_whole_keys: is_unrolled || later().any(|reader| reader.needs_whole_keys),
+            is_wide: computes == Some(true),
             computes: computes == Some(true) || is_unrolled || later().any(|reader| reader.computes),
             depth: computes.map_or(0, |_| depth),
             traces: Mutex::default(),
@@ -135,7 +139,7 @@ impl FusionSpec {
 
 /// A program gives each value 64 bits. Integers alone are as quick in the kernels, which keep them narrow.
 pub(super) fn has_wide_arithmetic(value: &Expr) -> bool {
-    value.any(&|part| (part.data_type.is_floating() || part.data_type.is_decimal()) && is_computed(part))
+    value.any(&|part| matches!(part.data_type, DataType::Float64 | DataType::Decimal128(_, 1..)) && is_computed(part))
 }
 
 /// What is fixed stays with the aggregate, which computes it only once.

@@ -15,14 +15,12 @@ use super::{
     feed::{Fed, Form, Part},
     lower::is_computed,
     number::{Number, is_number},
-    recipe::{Bound, Expressions, Recipe, Slot, Step},
+    recipe::{Bound, Expressions, Matches, Recipe, Slot, Step},
     results::{Exit, Results},
     sums::SumsPlan,
 };
 use crate::{Result, keys::possible_values, lane::Downstream};
 
-/// A join is unrolled if its table has at most so many rows.
-const MOST_COPIES: usize = 128;
 /// A program writes at most so many columns of a word for each row.
 const MOST_WIDE_COLUMNS: usize = 64;
 /// A trace begins again, without an operator that it could not do, at most so many times.
@@ -99,6 +97,8 @@ pub(super) struct Tracer<'a, 'n, 'd, 'lane> {
     fed: HashMap<(Slot, Part), Option<Fed<'a>>>,
     repeated: HashMap<(Slot, usize), Slot>,
     evaluated: HashMap<(Vec<Expr>, Vec<Slot>), Option<Slot>>,
+    /// Whether it has met wide arithmetic, or has unrolled a join.
+    is_wide: bool,
     /// It is not the workflow's.
     error: Option<EvalError>,
 }
@@ -123,16 +123,17 @@ impl Trace {
                 fed,
                 repeated,
                 evaluated,
+                is_wide: false,
                 error,
             };
             let fields = Vec::from_iter((0..batch.columns().len()).map(|slot| tracer.field(slot)));
             let outcome = tracer.walk(tree, &Rows { copies: vec![fields], unrolled: None });
-            let Tracer { bound, sums, results, recipe, mut counts, error, .. } = tracer;
+            let Tracer { bound, sums, results, recipe, mut counts, is_wide, error, .. } = tracer;
             error.map_or(Ok(()), Err)?;
             if let Err(position) = outcome {
                 excluded.push(position);
                 continue;
-            } else if results.wide_columns() > MOST_WIDE_COLUMNS {
+            } else if !is_wide || results.wide_columns() > MOST_WIDE_COLUMNS {
                 break;
             }
             // The first operator's rows have been counted.
@@ -161,6 +162,7 @@ impl<'a> Tracer<'a, '_, '_, '_> {
         // What cannot be done for copies is done in layers, from the join on.
         let join = rows.unrolled.as_ref().map_or(tree.position, |(join, _)| *join);
         let own = tree.position;
+        self.is_wide |= spec.is_wide || copies > 1;
         let given = match spec.operator.as_ref().filter(|_| !self.excluded.contains(&own)) {
             Some(Operator::Project(values)) => Some(self.project(values, rows).ok_or(own)?),
             Some(Operator::UnlessLast) => Some(rows.clone()),
@@ -265,19 +267,27 @@ impl<'a> Tracer<'a, '_, '_, '_> {
             }
             let (_, count, slots) = earlier.clone()?;
             let mut right = Vec::from_iter(slots.clone().map(|slot| self.field(slot)));
-            if count == 1 {
+            let with_twins = |right: &[Field<'a>]| {
+                let mut pair = [&row[..], right].concat();
                 let twins = join
                     .keys
                     .iter()
                     .filter(|(left, _)| left.groups_exactly() && join.kind == baton_plan::JoinKind::Inner);
                 let twins = twins.filter_map(|(left, right)| left.as_column().zip(right.as_column()));
-                twins.for_each(|(original, twin)| right[twin] = row[original].clone());
-                copies.push([&row[..], &right].concat());
+                twins.for_each(|(original, twin)| pair[row.len() + twin] = row[original].clone());
+                pair
+            };
+            if count == 1 {
+                copies.push(with_twins(&right));
                 continue;
             }
-            ((2..=MOST_COPIES).contains(&count) && !row_key.is_empty() && rows.unrolled.is_none()).then_some(())?;
+            ((2..=Matches::MOST).contains(&count) && !row_key.is_empty() && rows.unrolled.is_none()).then_some(())?;
             let key = row_key.iter().map(|&at| self.slot(&row[at])).collect::<Option<Vec<_>>>()?;
             (self.step(Step::AreDistinct(key.clone())) == 1).then_some(())?;
+            if !join.keys.is_empty() {
+                let copies = right.chunks(right.len() / count).map(with_twins).collect();
+                return Some(Rows { copies, unrolled: Some((tree.position, key)) });
+            }
             let copy = |position| {
                 right
                     .iter_mut()

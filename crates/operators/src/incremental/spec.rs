@@ -10,7 +10,6 @@ use crate::{
     coalesce::read_through,
     fused::FusionSpec,
     join::JoinSpec,
-    rowwise::Project,
 };
 
 pub(crate) struct IncrementalSpec {
@@ -75,7 +74,7 @@ impl IncrementalSpec {
             steps.push(match &pipe.operator {
                 Operator::Project(values) => {
                     origins = values.iter().map(origin).collect();
-                    Step::Project(Project::evaluator(values, kernels).into())
+                    Step::Project(Evaluator::with_kernels(values, kernels).into())
                 }
                 Operator::Filter(condition) => {
                     Step::Filter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels).into())

@@ -49,7 +49,12 @@ impl Join {
 
     /// The first of each row's matches, and their number, if all have the same few. The integers are wide enough for
     /// the later matches too.
-    fn first_matches(&self, left: &Batch, index: &Index, next: &Downstream) -> Result<Option<(Ints, usize)>> {
+    pub(super) fn first_matches(
+        &self,
+        left: &Batch,
+        index: &Index,
+        next: &Downstream,
+    ) -> Result<Option<(Ints, usize)>> {
         let (spec, last) = (&self.spec, index.rows.rows() as i64 - 1);
         if spec.right_exprs.is_empty() {
             let firsts = || (Ints::of_each(&vec![0i8; left.rows()], 0, last, i64::from), index.rows.rows());
