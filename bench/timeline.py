@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Plays ways of sharing out a loop's work on the times that `bench/fleet --timeline` has recorded.
+"""Plays ways of sharing out a loop's work on the times that `bench/fleet --record` has recorded.
 
-    bench/timeline.py logistic.jsonl calibrate.jsonl
+    bench/timeline.py logistic.json calibrate.json
 
 A worker's time is taken to be in proportion to its rows, and moves to cost nothing. All figures are means, in ms.
 
@@ -33,7 +33,7 @@ def shared(times: Times, part: float) -> float:
 
 
 def figures(file: Path) -> dict[str, Iterable[float]]:
-    recorded = [json.loads(line) for line in file.read_text().splitlines()]
+    recorded = json.loads(file.read_text())["iterations"]
     # The first iterations of an epoch also wait for the work before the loop.
     iterations = [it for it in recorded if it["epoch"] == recorded[-1]["epoch"]][2:]
     first, last = iterations[0], iterations[-1]

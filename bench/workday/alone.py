@@ -4,7 +4,8 @@ import json
 import shutil
 import tempfile
 from collections import Counter
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from .client import Client
 from .jobs import Job, runs_before_the_append, schedule
 from .lake import Lake
 from .options import Options
+
+SIDE_BY_SIDE = 6
 
 
 @dataclass
@@ -30,18 +33,33 @@ class Baseline:
 
 
 def measure(options: Options) -> None:
-    """The jobs come in the day's order, so a first run finds in the caches what it will find on the day."""
+    """The jobs come in the day's order, so a first run finds in the caches what it will find on the day.
+
+    Days are alike. So of the jobs with one workflow and size, whose days an earlier job has or has not read, only the
+    first is timed. The others take its times, and are run side by side for their answers."""
     jobs, lake, client = schedule(options), Lake(options), Client(options, "alone")
     lake.open_for_the_day()
     client.wait_for_the_fleet()
     repeats = Counter(jobs)
     baselines: dict[Job, Baseline] = {}
+    timed: dict[object, Baseline] = {}
+    untimed: list[Job] = []
     for number, job in enumerate(jobs):
         if number == runs_before_the_append(options):
             lake.append()
-        if job not in baselines:
-            baselines[job] = _measure_job(options, client, job, min(2, repeats[job]))
-            print(f"alone: {job}:", *(f"{it:.2f} s" for it in baselines[job].seconds), flush=True)
+        if job in baselines:
+            continue
+        is_read = any(it.days == job.days and it not in untimed for it in baselines)
+        kind = job if job.size == "all" else (job.workflow, job.size, is_read)
+        if kind in timed:
+            untimed.append(job)
+        else:
+            timed[kind] = _measure_job(options, client, job, min(2, repeats[job]) if job.size == "all" else 2)
+            print(f"alone: {job}:", *(f"{it:.2f} s" for it in timed[kind].seconds), flush=True)
+        baselines[job] = timed[kind]
+    with ThreadPoolExecutor(SIDE_BY_SIDE) as pool:
+        for job, it in zip(untimed, pool.map(lambda job: _measure_job(options, client, job, 1), untimed), strict=True):
+            baselines[job] = replace(baselines[job], digest=it.digest, has_met_the_oracle=it.has_met_the_oracle)
     (options.dir / "alone.json").write_text(json.dumps({str(job): vars(it) for job, it in baselines.items()}))
 
 
