@@ -81,7 +81,7 @@ def iterating(iterations: list[Sample], machines: dict[str, list[Sample]], first
     print(f"an iteration, from its Open: half {half:.0f} ms, 90% {most:.0f} ms, last {whole:.0f} ms")
     print("  up to the 90%:", ", ".join(f"{name} {it / sum(seconds.values()):.0%}" for name, it in seconds.items()))
     busy_s = [[it["busy_s"] for it in iteration["workers"]] for iteration in iterations]
-    mean, busiest = (1000 * statistics.mean(map(way, busy_s)) for way in (statistics.mean, max))
+    mean, busiest = 1000 * statistics.mean(map(statistics.mean, busy_s)), 1000 * statistics.mean(map(max, busy_s))
     print(f"  a worker is busy for {mean:.0f} ms, and the busiest for {busiest:.0f}; {len(lasts)} machines were last")
     for host, times in lasts.most_common(3):
         print(f"  {host} in {times / len(iterations):.0%} of them:", use([machines.get(host, [])], first, last))

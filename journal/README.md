@@ -209,6 +209,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [aimed-queries](aimed-queries.md): Two independent checks with hand-written queries found wrong answers in intervals, time zones, row comparisons, decimals and ignored syntax.
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside what the hardware could do.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
 - [whole-runs](whole-runs.md): Vector programs and tables in place take unseen loops to 0.81 of b5b3acb8's processor time, for an aim of 0.45.

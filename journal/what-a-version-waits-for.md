@@ -12,7 +12,7 @@ One host cannot answer this, as it lacks the machines' hosts and their network. 
 
 ## The record
 
-Each worker now keeps, for its 32 newest versions, when the `Open` came, when the `Checkpoint` left, and how busy its threads were (`meter/timeline.rs`). `explain` shows that, and `bench/fleet --timeline` collects it.
+Each worker now keeps, for its 32 newest versions, when the `Open` came, when the `Checkpoint` left, and how busy its threads were (`meter/timeline.rs`). `explain` shows that, and `bench/fleet --record` collects it.
 Nothing is sent for it until someone asks. The clocks are the workers' own, so an `Open` counts as late by what it took beyond the quickest one to that worker. The catalog keeps no timelines: 400 workers' would take 400 kB for each run.
 
 The fleet had 3.2 billion synthetic claims, the embedded catalog, and commit 9d262430. Its hosts took from 5 to 69% of the time for which the machines wanted their cores, 21% at the median and then 30%. Round trips took at least 2 ms.

@@ -5,3 +5,64 @@
 The main job at full size is `calibrate` over 10 billion claims in a Delta table in S3, on 400 workers. How far is it from what that hardware could do, and which phase, and which machines, make up the difference?
 One host has neither the rows nor the network, and 16 machines with synthetic claims had no store. So this takes 50 machines of 8 cores, after a trial of the scripts on four.
 The same fleet is then pushed: restarts beside a giant, a loop that shuffles, and the whole bad day.
+
+## The method
+
+`bench/sampler.py` reads each machine's counters five times a second: the kernel's, the processor time of Baton and of the store, and the values that each worker has scanned.
+`bench/fleet --record` collects them with each iteration's times, and `bench/phases.py` prints the rows below. Recording cost nothing that could be seen: 10.65 s with it, and 10.67 and 13.65 without.
+
+Fleet I had 400 workers of one thread, and a SeaweedFS with two copies of each file on the same cores. Traffic goes through tunnels that use those cores too; that is `sending`.
+The machines' hosts took 6 to 13% of their time in all, but 35 to 60% from about five of them. Which five changed over minutes. Commit e6de902e; [all runs are kept](../bench/results/fifty-machines/fleet-i.jsonl).
+
+## The limit
+
+- **Reading.** The ten columns are 208 GB. `bench/day download` fetched the same ranges and threw them away, in **17 s** on the median machine, 24 s at 90% and 34 s on the last. Decoding can overlap that.
+- **The loop.** A full pass in C took 4.3 ns a claim on these machines (the median, with all eight cores at work), so 100 passes take 10.7 s on 400 cores. But only 2% of the rows are in doubt in an iteration, and 0.9% are flagged. Doing just those at that speed takes **0.3 s**.
+  The state's round is two hops of 1 ms, with three versions in flight, which is less.
+
+So a cold run needs 17.3 s, and a warm one 0.3 s. For `logistic` C takes 3.1 ns a claim, which is 78 ms an iteration. For `rings` it takes 2.0 ns, or 50 ms, without any exchange.
+
+## The table
+
+`calibrate`, cold: **50.7 s, which is 2.9 times the limit.** An earlier run, on which the hosts took more, took 68.2 s. b5b3acb8 took 52.0 s between them. All had one digest.
+
+| phase | limit | half of the machines had finished | 90% | the last | up to the 90%, of all cores' time | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| submitting, one request | | typically 0.9 s | | 1.3 s, the worst of 12 | the Delta log is read, and the run planned | |
+| reading and joining, from the submission | 17 s | 37.6 s | 38.4 s | 39.6 s | computing 8%, kernel 9%, sending 9%, the store 19%, disk 0%, taken by hosts 9%, **waiting for the store 46%** | They waited for others. Splits go to whoever is free, so all end together, when the store's slowest server has sent its part. |
+| the loop and the last row, 100 iterations | 0.3 s | | | 50.7 s | computing 28%, kernel 13%, sending 9%, disk 1%, hosts 7%, **waiting 42%** | |
+| one of them, from its `Open`; about eight overlap | 3 ms | 646 ms | 657 ms | 704 ms | at work on it 6%, waiting for the `Open` 1%, **for an earlier stage or a thread 92%**, for the others to end 2% | A slower machine. The busiest worker took 125 ms and the mean one 37. The three that were most often the busiest had lost 27 to 35% to their hosts. |
+
+Warm it takes **10.7 s** (13.7 and 16.7 in worse runs; b5b3acb8 9.2), which is 35 times the limit, and level with full passes in C.
+
+| an iteration, in ms | takes | limit | half | 90% | last | the mean worker is busy | the busiest | cores wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| warm `calibrate` | 89 | 3 | 727 | 740 | 786 | 24 | 94 | 50% |
+| `logistic` | 436 (274 later; b5b3acb8 293) | 78 | 136 | 255 | 449 | 122 | 373 | 65% |
+| `rings` | 2,750 | 50 | 5,676 | 5,790 | 5,914 | 660 | 1,662 | 55% |
+
+## What it says
+
+- **The load is the store's.** In the slower cold run one server was never idle from the 12th to the 46th second, with half of its time taken by its host, and for the last 8 s it alone was sending. A store of its own would not have that.
+  Baton's part is the first 6 s, in which no claim is fetched: the 30 splits of `providers` went to the first 30 workers, so four machines broadcast 5 GB while 46 were idle.
+- **`logistic` is all tail.** Half of the machines have ended after 136 ms, under twice the limit. The rest is five machines that are three times as slow, and not twice, as the designs had assumed. Second holders for half of each worker's rows cannot hide that.
+- **`calibrate` has no tail that shows, because each stage hides it.** Seventeen stages follow each other, and each waits for the slowest machine, so all end together. An iteration takes what its busiest worker takes.
+  Even the mean worker's 24 ms are eight times the limit, and mostly not rows: 37% is ranking, for which every worker sends its first 110 rows of each region, and a quarter is setting up lanes and filling tables.
+- **`rings` waits for its exchange,** which is 6 GB an iteration, and its first save comes 25 s after its last read.
+
+Our wrong guess: since all machines ended their reading together while half idle, we first blamed a shuffle's back-pressure. The plan has no shuffle.
+
+## The day on that fleet
+
+It was played with the first mends of standbys and without shared rows, with all four hardships, and stopped after 271 s and 758 runs. **No answer was wrong, and every aim was missed.** Workers were busy for 37% of the time.
+The report's "85% offered" is too high, as it counts what 400 idle workers use during each run alone.
+
+| | typical | the slowest 1% | against the time alone | not ended |
+| --- | --- | --- | --- | --- |
+| a query | 0.41 s | 8.2 s | | 0 of 710 |
+| a small run | 4.8 s: 1.1 submitting, 0.7 queued, 2.6 running | | 3.3 times; 12.6 | 18 of 641, none older than 11 s |
+| a medium run | 37 s | | 4.7 times; over 8 | 24 of 112, up to 74 s old |
+| over all claims | | | | all 5 |
+
+`rings` saved nothing in ten epochs, where alone it saves after 27 s, and four more giants queued behind it. Even an epoch of 59 s did not finish version 0 beside the small runs, and each death or regrouping threw its shuffle away.
+About 15 medium runs were open at once, each on 110 workers, so every version of each waited for a thread that three others wanted.
