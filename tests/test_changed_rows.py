@@ -37,7 +37,7 @@ def clusters(tmp_path_factory):
     with (
         Cluster(tmp_path_factory.mktemp("plain"), 2, BATON_DISABLED_RULES="reuse-fixed-keys") as plain,
         Cluster(tmp_path_factory.mktemp("mesh"), 2) as mesh,
-        Cluster(tmp_path_factory.mktemp("grid"), 4, BATON_STRATEGY="shuffle", **GRID) as grid,
+        Cluster(tmp_path_factory.mktemp("grid"), 4, "--machines", 2, BATON_STRATEGY="machines", **GRID) as grid,
     ):
         yield {"plain": (plain, 2), "mesh": (mesh, 2), "grid": (grid, 4)}
 
@@ -60,13 +60,14 @@ def test_few_rows_are_run_and_the_answer_is_the_same(name, clusters, tmp_path):
 
 
 def test_a_loop_that_stands_still_sends_no_values(clusters, claims, tmp_path):
-    def bytes_after(iterations):
+    def sent_after(iterations):
         workflow = tmp_path / f"labels-{iterations}.yaml"
         text = (ROOT / "bench/workflows/labels.yaml").read_text()
         workflow.write_text(text.replace("iterations: 15", f"iterations: {iterations}"))
         run = explained(clusters, "grid", workflow, claims, tmp_path / str(iterations))
         lines = {it["edge"]: it["line"] for stage in run["stages"] for it in stage["operators"]}
-        return sum(edge["network_bytes"] for at, edge in enumerate(run["edges"]) if "sent once" in lines[at])
+        fixed = [edge for at, edge in enumerate(run["edges"]) if "sent once" in lines[at]]
+        return [sum(edge[unit] for edge in fixed) for unit in ("rows", "network_bytes")]
 
-    (early, later), (late, last) = map(bytes_after, (5, 7)), map(bytes_after, (58, 60))
-    assert 0 < last - late < (later - early) / 4
+    rows, sent = (last - late for late, last in zip(sent_after(50), sent_after(60), strict=True))
+    assert 0 < sent < rows / 4

@@ -42,6 +42,7 @@ mod unnest;
 mod waiting;
 mod window;
 
+pub use incremental::differing_values;
 pub use join::fetch::{Answer, Directory, Holder, MatchCache, Question, Summary};
 pub use key_cache::{KeyCache, Reservation};
 pub use lane::{Lane, OperatorStats, Output, Supervisor};

@@ -119,7 +119,8 @@ pub(super) fn differing(old: &Batch, new: &Batch) -> BooleanBuffer {
     any.unwrap_or_else(|| BooleanBuffer::new_unset(old.rows()))
 }
 
-fn differing_values(old: &Column, new: &Column) -> BooleanBuffer {
+/// The same for two columns. It may name rows that are equal, if their type has no quick comparison.
+pub fn differing_values(old: &Column, new: &Column) -> BooleanBuffer {
     fn unequal<T: Copy + PartialEq>(old: &[T], new: &[T]) -> BooleanBuffer {
         simd::zip_bits(Side::Slots(old), Side::Slots(new), old.len(), |old, new| old != new)
     }

@@ -28,6 +28,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Lineage, Selection, simd};
 use baton_digest::Digest;
 use parking_lot::Mutex;
 
+pub use self::changes::differing_values;
 pub(crate) use self::spec::IncrementalSpec;
 use self::{
     chain::Chain,

@@ -63,7 +63,7 @@ struct FixedIndex {
     /// The key of each id.
     values: Batch,
     /// The row of each id among all the batches, unless that is the id.
-    rows: Option<Vec<u32>>,
+    rows: Option<Selection>,
 }
 
 impl FixedJoinSpec {
@@ -137,13 +137,12 @@ impl FixedJoinSpec {
         let mut order = rows.clone();
         if let Some(present) = present_rows(&lineages) {
             let row_of_base = ranks(&present);
-            let row_of_id =
-                rows.as_ref().map_or(row_of_base.clone(), |rows| simd::map(rows, |row| row_of_base[row as usize]));
+            let row_of_id = rows.as_ref().map_or(row_of_base.clone(), |rows| rows.positions().look_up(&row_of_base));
             let is_present = simd::bits(&row_of_id, |row| row != MISSING);
-            order = rows.is_some().then(|| row_of_id.into_iter().filter(|&row| row != MISSING).collect());
+            order =
+                rows.is_some().then(|| Selection::new(row_of_id.into_iter().filter(|&row| row != MISSING).collect()));
             (keys, values) = (Arc::new(Keys::Some(keys, ranks(&is_present), right.rows())), values.filter(&is_present));
         }
-        let order = order.map(Selection::new);
         let column = |at: usize| match key.iter().position(|&column| column == at) {
             Some(position) => values.column(position).clone(),
             None => {
@@ -170,7 +169,7 @@ impl FixedIndex {
         let (numbers, values) = rows.columns().split_last().expect("the numbers come last");
         let numbers = simd::map(&numbers.ints().expect("they are integers").to_buffer::<i32>(), |row| row as u32);
         let values = Batch::new(values.to_vec(), rows.rows());
-        Self { keys: Some(keys), values, rows: Some(numbers).filter(|numbers| !numbers.is_sorted()) }
+        Self { keys: Some(keys), values, rows: (!numbers.is_sorted()).then(|| Selection::new(numbers)) }
     }
 }
 

@@ -7,6 +7,7 @@ mod bands;
 mod blocks;
 mod bloom_filter;
 mod consecutive;
+mod divided;
 pub(crate) mod fetch;
 mod fixed;
 mod index;

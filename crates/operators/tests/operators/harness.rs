@@ -177,7 +177,7 @@ impl Chain {
             lines
         };
         assert_eq!(fast.as_deref().map(bits).ok(), plain.as_deref().map(bits).ok());
-        if matches!(self.operators[..], [Operator::Top(_) | Operator::Window(_)]) {
+        if matches!(self.operators[..], [Operator::Top(_) | Operator::Window(_) | Operator::Join(..)]) {
             let (mut lane, batches) = (self.lane(KERNELS[random.random_range(0..2)]), table.batches(random));
             lane.spill_to(Arc::new(Room(table.rows.len() * random.random_range(4..100))));
             let rows = |outputs: Vec<Output>| Vec::from_iter(outputs.iter().flat_map(|output| rows_of(&output.batch)));

@@ -9,10 +9,12 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use arrow::datatypes::DataType;
 use baton_columns::{
-    Batch, Column, Ints,
+    Batch, Column, Ints, Selection,
     simd::{self, Side},
 };
+use baton_operators::differing_values;
 use baton_protocol::Version;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,13 +28,17 @@ const LEAST_ROWS: usize = 16;
 const MOST_BASES: usize = 4;
 /// Differences are sent if their mean is at most this part of the values' mean distance from the least: that saves two bits.
 const LEAST_RATIO: f64 = 4.0;
+/// If at most one row in so many has changed, only those are sent, with a bit for each row.
+const ROWS_PER_CHANGED: usize = 5;
+const SAMPLE_ROWS: usize = 128;
 
 /// The columns of a frame that are not fixed.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Varying {
     encoded: Bytes,
-    /// The positions of those that are differences from the last of the bases that are `released`.
-    differences: Vec<usize>,
+    /// The positions of those that are differences from the last of the bases that are `released`. Where a column only says
+    /// which rows have changed, with the differences of those.
+    differences: Vec<(usize, Option<Bytes>)>,
     released: Vec<u64>,
     /// If they are to be a base: its number, and what it takes in memory.
     kept: Option<(u64, usize)>,
@@ -94,13 +100,14 @@ impl SentBase {
 }
 
 impl Outgoing {
-    pub fn encode(self, encode: impl Fn(&Batch) -> Bytes) -> Varying {
+    /// Unless `are_bytes_dear`, a column goes as it is if many of its values have changed.
+    pub fn encode(self, are_bytes_dear: bool, encode: impl Fn(&Batch) -> Bytes) -> Varying {
         let (mut columns, mut differences) = (self.rows.columns().to_vec(), Vec::new());
         let base = self.released.last().map(|base| &base.rows).filter(|base| base.rows() == self.rows.rows());
         for (at, (column, base)) in columns.iter_mut().zip(base.map_or(&[][..], Batch::columns)).enumerate() {
-            if let Some(difference) = difference(column, base) {
-                *column = difference;
-                differences.push(at);
+            if let Some((sent, few)) = difference(column, base, are_bytes_dear) {
+                *column = sent;
+                differences.push((at, few.map(|few| encode(&Batch::new(vec![few.clone()], few.rows())))));
             }
         }
         let released = self.released.iter().map(|base| base.number).collect();
@@ -108,35 +115,48 @@ impl Outgoing {
     }
 }
 
-/// A difference `d` is sent as `2d`, or as `-2d - 1` if it is negative, so that small ones are small numbers.
-fn difference(column: &Column, base: &Column) -> Option<Column> {
+/// The difference of each row; or else whether it has changed, and the differences of those that have.
+fn difference(column: &Column, base: &Column, are_bytes_dear: bool) -> Option<(Column, Option<Column>)> {
     let is_plain = |column: &Column| column.as_constant().is_none() && column.nulls().is_none();
     (is_plain(column) && is_plain(base) && column.data_type() == base.data_type()).then_some(())?;
-    let (least, values, base) =
-        (column.ints()?.min(), column.ints()?.to_buffer::<i64>(), base.ints()?.to_buffer::<i64>());
-    let folded = simd::zip(Side::Slots(&values), Side::Slots(&base), values.len(), |value: i64, base: i64| {
-        let difference = value.wrapping_sub(base);
-        (difference << 1) ^ (difference >> 63)
-    });
-    let sample = || (0..values.len()).step_by(values.len().div_ceil(256));
-    let moved: f64 = sample().map(|row| folded[row] as u64 as f64).sum();
-    let spread: f64 = sample().map(|row| values[row].abs_diff(least) as f64).sum();
-    let folded = (moved * LEAST_RATIO <= spread).then(|| Ints::new(folded))?;
-    Some(match (folded.min(), folded.max()) {
-        (0, 0) => Column::constant(0i64.into(), folded.len()),
-        _ => Column::from_ints(arrow::datatypes::DataType::Int64, folded, None),
-    })
+    let (values, before, rows) = (column.ints()?, base.ints()?, column.rows());
+    let sample = || (0..rows).step_by(rows.div_ceil(SAMPLE_ROWS)).map(|row| (values.get(row), before.get(row)));
+    if sample().filter(|(value, before)| value != before).count() * ROWS_PER_CHANGED <= sample().count() {
+        let is_changed = differing_values(base, column);
+        let changed = Selection::from_mask(&is_changed);
+        return Some(match changed.rows() {
+            0 => (Column::constant(0i64.into(), rows), None),
+            _ => (Column::from_bools(is_changed, None), Some(folded(&column.take(&changed), &base.take(&changed))?)),
+        });
+    }
+    let moved: f64 = sample().map(|(value, before)| 2.0 * value.abs_diff(before) as f64).sum();
+    let spread: f64 = sample().map(|(value, _)| value.abs_diff(values.min()) as f64).sum();
+    Some(((are_bytes_dear && moved * LEAST_RATIO <= spread).then(|| folded(column, base))??, None))
 }
 
-fn restored(differences: &Column, base: &Column) -> Option<Column> {
-    if differences.as_constant() == Some(&0i64.into()) {
-        return Some(base.clone());
-    }
-    let (folded, values) = (differences.ints()?.to_buffer::<i64>(), base.ints()?.to_buffer::<i64>());
-    let values = simd::zip(Side::Slots(&values), Side::Slots(&folded), values.len(), |base: i64, folded: i64| {
-        base.wrapping_add((folded as u64 >> 1) as i64 ^ -(folded & 1))
-    });
-    Some(Column::from_ints(base.data_type().clone(), Ints::new(values).narrowed(), None))
+fn restored(sent: &Column, few: Option<&Column>, base: &Column) -> Option<Column> {
+    let Some(few) = few else {
+        return if sent.as_constant() == Some(&0i64.into()) { Some(base.clone()) } else { unfolded(sent, base) };
+    };
+    let changed = Some(Selection::from_mask(sent.bools()?)).filter(|changed| changed.rows() == few.rows())?;
+    let places = simd::map(&changed.positions().to_buffer::<i32>(), |place| place as u32);
+    Some(base.overwritten(base.rows(), &places, &unfolded(few, &base.take(&changed))?, None))
+}
+
+/// A difference `d` is sent as `2d`, or as `-2d - 1` if it is negative, so that small ones are small numbers.
+fn folded(values: &Column, base: &Column) -> Option<Column> {
+    let fold = |value: i64, base: i64| (value.wrapping_sub(base) << 1) ^ (value.wrapping_sub(base) >> 63);
+    Some(Column::from_ints(DataType::Int64, zip(values, base, fold)?, None))
+}
+
+fn unfolded(folded: &Column, base: &Column) -> Option<Column> {
+    let unfold = |folded: i64, base: i64| base.wrapping_add((folded as u64 >> 1) as i64 ^ -(folded & 1));
+    Some(Column::from_ints(base.data_type().clone(), zip(folded, base, unfold)?.narrowed(), None))
+}
+
+fn zip(one: &Column, other: &Column, combine: impl Fn(i64, i64) -> i64) -> Option<Ints> {
+    let (one, other) = (one.ints()?.to_buffer::<i64>(), other.ints()?.to_buffer::<i64>());
+    Some(Ints::new(simd::zip(Side::Slots(&one), Side::Slots(&other), one.len(), combine)))
 }
 
 /// The bases that a worker keeps for its senders, by their numbers.
@@ -174,8 +194,10 @@ impl Incoming {
             let mut columns = rows.columns().to_vec();
             if !differences.is_empty() {
                 let base = base?.decode().filter(|base| base.rows() == rows.rows())?;
-                for at in differences {
-                    columns[at] = restored(columns.get(at)?, base.columns().get(at)?)?;
+                for (at, few) in differences {
+                    let few = few.map(Batch::decode).transpose().ok()?;
+                    let few = few.as_ref().and_then(|few| few.columns().first());
+                    columns[at] = restored(columns.get(at)?, few, base.columns().get(at)?)?;
                 }
             }
             let rows = Batch::new(columns, rows.rows());
@@ -188,12 +210,19 @@ impl Incoming {
 
 #[test]
 fn any_difference_is_restored() {
-    let column = |values: Vec<i64>| Column::from_ints(arrow::datatypes::DataType::Int64, Ints::new(values), None);
-    let wide = |edges: [i64; 4]| {
-        column(Vec::from_iter((0..600).map(|row| if row % 3 == 1 { edges[row % 4] } else { row as i64 })))
+    let column = |value: &dyn Fn(i64) -> i64| {
+        Column::from_ints(DataType::Int64, Ints::new(Vec::from_iter((0..600).map(value))).narrowed(), None)
     };
-    let (base, values) = (wide([i64::MIN, i64::MAX, 0, -1]), wide([i64::MAX, 5, i64::MIN, -1]));
-    assert!(restored(&difference(&values, &base).unwrap(), &base).unwrap().is_stored_as(&values));
-    assert_eq!(difference(&base, &base).unwrap().as_constant(), Some(&0i64.into()));
-    assert!(difference(&column(Vec::from_iter(0..99)), &column(Vec::from_iter(900..999))).is_none());
+    let edge = |row: i64| [i64::MIN, i64::MAX, 0, -1][row as usize % 4];
+    let check = |base: Column, values: Column, are_bytes_dear| {
+        let (sent, few) = difference(&values, &base, are_bytes_dear)?;
+        assert!(restored(&sent, few.as_ref(), &base).unwrap().is_stored_as(&values));
+        Some(few.map(|few| few.rows()))
+    };
+    assert_eq!(check(column(&edge), column(&edge), false), Some(None));
+    assert_eq!(check(column(&edge), column(&|row| edge(row + i64::from(row < 9))), false), Some(Some(9)));
+    assert_eq!(check(column(&|row| row), column(&|row| if row < 4 { edge(row) } else { row }), false), Some(Some(4)));
+    assert_eq!(check(column(&|row| row * 99), column(&|row| row * 99 + row % 5 - 2), true), Some(None));
+    assert_eq!(check(column(&|row| row * 99), column(&|row| row * 99 + 1), false), None);
+    assert_eq!(check(column(&|row| row), column(&|row| 900 - row), true), None);
 }

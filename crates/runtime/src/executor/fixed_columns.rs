@@ -28,7 +28,7 @@ use crate::{
 
 /// Begins a frame that has an [`Envelope`]. No encoded batch begins so, as this is a count with a needless byte.
 const TAG: [u8; 2] = [0x80, 0];
-/// All senders together may use this part of a receiver's memory for tables, the edges within its machine as much again, and so may [`differences`].
+/// All senders together may use this part of a receiver's memory for tables, the edges within its machine as much again; and each as much for [`differences`].
 const BUDGET_DIVISOR: usize = 8;
 /// What keeping one set of columns costs beside their values.
 const ENTRY_BYTES: usize = 512;
@@ -66,12 +66,12 @@ pub(super) struct SentColumns {
 struct Sent {
     /// By edge, first receiver and digest: the first version that has sent them, and the values that were beside them.
     versions: HashMap<(EdgeId, Rank, u128), (Version, SentBases)>,
-    bytes: HashMap<Rank, [usize; 3]>,
+    bytes: HashMap<Rank, [usize; 4]>,
     bases: u64,
 }
 
-/// The part of a receiver's budget that is for [`differences`].
-const BASES_POOL: usize = 2;
+/// A receiver has a budget for the edges between machines, and one for those within. Then come the same two for [`differences`].
+const BASES_POOLS: usize = 2;
 
 impl Sent {
     /// Takes so many bytes of one pool of each of the `receivers`, unless that would use more than the `most`.
@@ -118,9 +118,9 @@ impl SentColumns {
         let (name, fixed_bytes) = ((edge, receivers[0], digest), fixed.bytes() + ENTRY_BYTES);
         let (executor, is_near) = (&opened.executor, opened.executor.plan.edges[edge].route.is_within_machine());
         let others = batch.project(&Vec::from_iter((0..batch.columns().len()).filter(|at| !positions.contains(at))));
-        // Over loopback a byte costs less than its difference, unless so many workers share the host that they are a grid.
-        let are_bytes_dear = !is_near && (!executor.plan.sizing.is_loopback || executor.has_grid());
-        let base = are_bytes_dear.then(|| differences::as_base(&others)).flatten();
+        // On one host a byte costs too little to keep values for, unless so many workers share it that they are a grid.
+        let is_fleet = !executor.plan.sizing.is_loopback || executor.has_grid();
+        let base = is_fleet.then(|| differences::as_base(&others)).flatten();
 
         let (mut sent, pool) = (self.sent.lock(), usize::from(is_near));
         if !sent.versions.contains_key(&name)
@@ -131,10 +131,10 @@ impl SentColumns {
         let (first, mut bases) = sent.versions.remove(&name).unwrap_or((version, SentBases::default()));
         let (first, released) = (first.min(version), bases.release(arrived_through));
         let freed: usize = released.iter().map(|base| base.bytes() + ENTRY_BYTES).sum();
-        receivers.iter().for_each(|&to| sent.bytes.entry(to).or_default()[BASES_POOL] -= freed);
+        receivers.iter().for_each(|&to| sent.bytes.entry(to).or_default()[BASES_POOLS + pool] -= freed);
         let has_room = |base: &&Batch| {
             bases.has_room()
-                && sent.charge(receivers, (BASES_POOL, self.most_bytes_each[0]), base.bytes() + ENTRY_BYTES)
+                && sent.charge(receivers, (BASES_POOLS + pool, self.most_bytes_each[pool]), base.bytes() + ENTRY_BYTES)
         };
         let kept = base.as_ref().filter(has_room).map(|base| {
             sent.bases += 1;
@@ -148,7 +148,7 @@ impl SentColumns {
             fixed_bytes,
             fixed: (first == version || first > arrived_through).then(|| encode(&fixed)),
             mask: lineage.mask().map(|mask| encode(&Batch::new(vec![Column::from_bools(mask, None)], fixed.rows()))),
-            others: Outgoing { rows: base.unwrap_or(others), released, kept }.encode(&encode),
+            others: Outgoing { rows: base.unwrap_or(others), released, kept }.encode(!is_near, &encode),
         };
         Some([&TAG[..], &codec::encode(&envelope)].concat().into())
     }
