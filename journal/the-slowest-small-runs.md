@@ -40,3 +40,8 @@ A stream is not measured, as its next batch may have any size. A worker that pro
 | Guess from the plan's columns | Not built. Filters, narrow types and indexes each make it wrong by two times. It would help the first run of a kind, which still waits by the guess. |
 | Let a shorter giant push a longer one out sooner | The work that is left is measured in busy time, which was a quarter of the loop's time for `rings`. It would push out the wrong one. |
 | **Measure** | By arithmetic, `rings` now fits beside either of the others once those have run, and `logistic` and `calibrate` only just. **No fleet has shown it.** |
+
+## The 235 mixed runs
+
+[They](one-queue.md#on-real-processes) were to reach 2. Before these changes, with their ten workers on four cores, the 99th percentile was 5.4 for small runs, 2.4 for medium and 2.3 for long ones, and none was queued.
+So nothing here would help them. On four cores the kernel shares out the time, where Baton believes that it does. They were not played on ten cores.

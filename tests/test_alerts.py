@@ -1,10 +1,12 @@
-"""docs/alerts.yml, in a real Prometheus that scrapes a secured cluster as the manual says."""
+"""docs/alerts.yml and docs/dashboard.json, in a real Prometheus that scrapes a secured cluster as the manual says."""
 
+import functools
 import json
 import os
 import re
 import signal
 import subprocess
+from urllib.parse import urlencode
 
 import yaml
 
@@ -15,6 +17,7 @@ from harness.postgres import reserve_port
 from harness.secured import SecuredCluster, request
 
 RULES = (ROOT / "docs/alerts.yml").read_text()
+PANELS = json.loads((ROOT / "docs/dashboard.json").read_text())["panels"]
 
 
 def configure(cluster, folder):
@@ -58,11 +61,17 @@ def test_alerts_fire_for_a_slow_machine_dead_workers_a_paused_run_and_a_lost_cat
                     return {rule["name"]: json.dumps(rule["alerts"]) for rule in rules if rule["alerts"]}
                 return None
 
+            def has_series(panel):
+                query = urlencode({"query": panel["targets"][0]["expr"]})
+                return json.loads(request(address, "GET", f"/api/v1/query?{query}").content)["data"]["result"]
+
             try:
                 _, *others = cluster.nodes("worker")
                 run = FedRun(cluster.analyst("ann"), cluster.data / "run")
                 run.advance(1)
                 wait_for("calm", lambda: firing() == {})
+                for panel in PANELS:
+                    wait_for(panel["title"], functools.partial(has_series, panel))
                 with slowed(others[0]["pid"]):
                     wait_for(
                         "a slow machine", lambda: "of the usual speed" in (firing() or {}).get("BatonMachineSlow", "")

@@ -38,6 +38,32 @@ def test_an_edit_of_one_version_is_not_given_to_a_fork_of_another(page, cluster,
     assert table(cluster, fork(page, cluster, 5), "state/t", 6) == ["0,999", "1,5"]
 
 
+def test_edits_outlast_a_visit_to_another_tab(page, cluster, tmp_path):
+    run = finished(cluster, tmp_path, 2, params={"n": 1}, state={"t": {"start": "SELECT 'old' AS word"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    box = page.get_by_label("t", exact=True)
+    box.fill(box.input_value().replace("old", "new"))
+    page.get_by_label("$n", exact=True).fill("2")
+    page.get_by_role("link", name="Compare").click()
+    expect(card(page, "Runs")).to_be_visible()
+    page.go_back()
+    expect(page.get_by_label("$n", exact=True)).to_have_value("2")
+    assert table(cluster, fork(page, cluster, 1), "state/t", 2) == ["new"]
+
+
+def test_a_comparison_shows_all_its_rows_in_the_end(page, cluster, tmp_path):
+    steps = {"s": "SELECT value AS id, $n AS n FROM range(500)"}
+    run = finished(cluster, tmp_path, 2, params={"n": 1}, steps=steps, sinks={"s": {"from": "s"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    page.get_by_label("$n", exact=True).fill("2")
+    fork(page, cluster, 1)
+    expect(page.get_by_text("500 changed")).to_be_visible()
+    for rows in (400, 500):
+        page.get_by_role("button", name="Show more").click()
+        expect(card(page, "Differences").locator(".pill")).to_have_count(rows)
+    expect(page.get_by_role("button", name="Show more")).to_be_hidden()
+
+
 @pytest.mark.parametrize("note", ["one\ntwo", "\none\r\ntwo\r"])
 def test_a_fork_keeps_the_parameters_that_were_not_edited(note, page, cluster, tmp_path):
     params, steps = {"note": note, "n": 1}, {"s": "SELECT $note AS note, $n AS n"}

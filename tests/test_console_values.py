@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from harness.browser import address, card, cells, enter, finished, show_queue
+from harness.browser import address, card, cells, enter, finished, show_queue, submit
 
 pytest_plugins = ["harness.browser"]
 
@@ -130,3 +130,20 @@ def test_a_resized_editor_keeps_its_size(page, cluster, tmp_path):
     box.evaluate("box => { box.style.height = '460px'; box.dataset.untilRedrawn = '' }")
     expect(page.locator("[data-until-redrawn]")).to_have_count(0)
     expect(box).to_have_css("height", "460px")
+
+
+def test_why_takes_several_terms_as_the_command_does(page, cluster, tmp_path):
+    show_queue(page, cluster, tmp_path, "SELECT 'far north' AS region, value AS place FROM range(3)")
+    enter(page.get_by_label("Key"), "region=far north  place=1")
+    expect(page.locator("aside")).to_contain_text("Why region far north, place 1?")
+
+
+def test_a_runs_duration_and_reason_fit_on_a_laptop(page, cluster, tmp_path):
+    steps = {"s": "SELECT CAST('a' || CAST($iteration AS VARCHAR) AS INTEGER) + $cutoff_cents AS n"}
+    workflow = {"params": {"cutoff_cents": 100000}, "steps": steps, "sinks": {"s": {"from": "s"}}}
+    run = submit(cluster, tmp_path, 1000, name="providers-that-bill-far-too-much", **workflow)
+    cluster.wait_for_status(run, "a failure", lambda status: status["phase"] == "failed")
+    page.set_viewport_size({"width": 1280, "height": 720})
+    page.goto(address(cluster))
+    reason = card(page, "Runs").locator("tr", has_text=run).locator("td").last.bounding_box()
+    assert reason["x"] + reason["width"] <= 1280 - 28

@@ -9,6 +9,8 @@ import { Place } from "../lib/place.js";
 const MAX_EDITED_ROWS = 2000;
 /** Who acts, on a cluster that asks for no token. */
 const NAME = "console";
+/** What was typed, by run, version and field. It outlasts a visit to another page. */
+const drafts = new Map();
 
 export async function change({ place, signal, draw, live }) {
   const { status } = live;
@@ -59,13 +61,16 @@ export async function change({ place, signal, draw, live }) {
     show(await outcomeOf((fields.amend ? amend : fork)(fields, edited)));
   };
 
-  const editor = (name, label) => h("textarea", { name, "aria-label": label, spellcheck: "false" }, original.get(name));
+  const draftKey = (name) => JSON.stringify([status.uid, version, name]);
+  const oninput = ({ target }) => drafts.set(draftKey(target.name), target.value);
+  const editor = (name, label) =>
+    h("textarea", { name, oninput, "aria-label": label, spellcheck: "false" }, original.get(name));
   const checkbox = (name, label) =>
     field(label, h("input", { type: "checkbox", name, checked: document.getElementsByName(name)[0]?.checked }));
   const parameter = (param) => {
     const [name, label] = [`params.${param}`, `$${param}`];
     const value = original.get(name);
-    return field(label, value.includes("\n") ? editor(name, label) : h("input", { name, value }));
+    return field(label, value.includes("\n") ? editor(name, label) : h("input", { name, value, oninput }));
   };
   const show = (outcome) => live.follow(() => redraw(outcome));
   const redraw = ({ isBusy, value, refusal }) => {
@@ -92,9 +97,14 @@ export async function change({ place, signal, draw, live }) {
       ),
     );
   };
+  const isNewForm = !document.querySelector(".change");
   const isDropped = (box) => box.value !== box.defaultValue && box.defaultValue !== original.get(box.name);
   const dropped = [...document.querySelectorAll(".change textarea")].filter(isDropped).map((box) => box.ariaLabel);
   show({ value: dropped.length > 0 && `The rows of version ${version} replace your edits of ${dropped.join(", ")}.` });
+  if (!isNewForm) return;
+  for (const box of document.querySelectorAll(".change [name]")) {
+    if (drafts.has(draftKey(box.name))) box.value = drafts.get(draftKey(box.name));
+  }
 }
 
 /** A box knows one kind of line break. */

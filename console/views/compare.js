@@ -8,7 +8,7 @@ import { card, chooser, duration, empty, form, phase, table } from "../lib/parts
 import { Place } from "../lib/place.js";
 import { HUES, plot } from "../lib/plot.js";
 
-const MAX_DIFFERENCES = 200;
+const PAGE_ROWS = 200;
 const DIFF_GAP_MS = 1000;
 const TONES = { entered: "added", left: "removed", changed: "changed" };
 
@@ -24,7 +24,8 @@ export async function compare({ place, signal, draw, live, tables }) {
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
   const key = sink && place.choice("key", [sink.key, ...sink.columns]);
   const here = place.with({ other, sink: sink?.name, key });
-  let pointed, differences;
+  let [pointed, differences, shownRows] = [undefined, undefined, PAGE_ROWS];
+  const showMore = () => redraw((shownRows *= 2));
   const point = (at) => {
     pointed = at;
     redraw();
@@ -46,7 +47,7 @@ export async function compare({ place, signal, draw, live, tables }) {
         found.map(({ refusal }) => refusal && h("p.card-foot.bad", refusal)),
       ),
       tables.state.length > 0 && runs[0].history.length > 0 && plotCard(place, tables.state, runs, pointed, point),
-      other && sink && differenceCard(here, tables.sinks, sink, statuses, differences),
+      other && sink && differenceCard(here, tables.sinks, sink, statuses, differences, shownRows, showMore),
     );
   const follow = (run) =>
     followHistory(run.status, signal, (history, status) => redraw(Object.assign(run, { history, status })), runs.length);
@@ -100,7 +101,7 @@ function plotCard(place, outlines, runs, pointed, point) {
   return card("One plot", tools, column ? h("div.plots", plot(lines, pointed, point)) : empty("It has no numbers."));
 }
 
-function differenceCard(here, sinks, sink, statuses, differences) {
+function differenceCard(here, sinks, sink, statuses, differences, shownRows, showMore) {
   const tools = [
     chooser(
       "From",
@@ -132,9 +133,10 @@ function differenceCard(here, sinks, sink, statuses, differences) {
     ...sink.columns.map((column) => [column, cell(column)]),
   ];
   const tallies = Object.keys(TONES).map((change) => `${all.filter((row) => row.change === change).length} ${change}`);
-  const limit = all.length > MAX_DIFFERENCES ? [`the first ${MAX_DIFFERENCES} are shown`] : [];
+  const limit = all.length > shownRows ? [`the first ${shownRows} are shown`] : [];
   return frame(
     h("p.card-foot", [differences.title, ...tallies, ...limit].join(" · ")),
-    all.length > 0 && table(columns, all.slice(0, MAX_DIFFERENCES)),
+    all.length > 0 && table(columns, all.slice(0, shownRows)),
+    all.length > shownRows && h("p.card-foot", h("button", { onclick: showMore }, "Show more")),
   );
 }

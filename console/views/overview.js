@@ -84,16 +84,16 @@ function listRuns(runs, redraw) {
       ),
       (run) => tick([run.id], `Tick ${run.id}`),
     ],
-    ["Run", (run) => h("a", { href: new Place(run.id, "graph").href }, run.id)],
-    ["Workflow", (run) => [run.name, run.parent && h("div.quiet", `fork of ${parentInWords(run.parent)}`)]],
+    ["Run", (run) => h("a", { href: new Place(run.id, "graph").href }, run.id), "prose"],
+    ["Workflow", (run) => [run.name, run.parent && h("div.quiet", `fork of ${parentInWords(run.parent)}`)], "name"],
     ["Parameters", (run) => run.settings, "prose"],
     ["Owner", (run) => run.owner],
     ["Phase", (run) => [phase(run), run.priority && !hasEnded(run) && h("div.quiet", "with priority")]],
-    ["Saved versions", progress],
+    ["Saved versions", progress, "prose"],
     ["Workers", (run) => run.workers.length, "number"],
-    ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString()],
+    ["Submitted", (run) => new Date(run.submitted_at_ms).toLocaleString(), "prose"],
     ["Duration", duration, "number"],
-    ["Reason", (run) => reasonOf(run)?.split("\n")[0], "quiet prose"],
+    ["Reason", (run) => reasonOf(run)?.split("\n")[0], "quiet name"],
   ];
   const more = found.length > MAX_RUNS ? `; the newest ${MAX_RUNS} are shown` : "";
   const total = runs.length > MAX_RUNS ? "" : ` of ${runs.length}`;

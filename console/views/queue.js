@@ -129,7 +129,19 @@ function pager(here, offset, { rows, total }) {
 
 function finder(sink, here) {
   const input = h("input", { name: "key", placeholder: sink.key, "aria-label": "Key", required: true });
-  return form("finder", ({ key }) => here.with({ why: key.trim(), and: undefined }).go(), input, h("button", "Why?"));
+  // As on the command line, `region=3 place=1` is two terms. Any other blank is part of a value.
+  const beginsTerm = (rest) => sink.columns.some((column) => rest.startsWith(`${column}=`));
+  const submit = ({ key }) => {
+    const terms = [];
+    for (const word of key.trim().split(/(?=\s)/)) {
+      if (!terms.length || (beginsTerm(terms[0]) && beginsTerm(word.trim()))) terms.push(word.trim());
+      else terms[terms.length - 1] += word;
+    }
+    const [why, ...others] = terms.map((term) => term.trim());
+    const and = new URLSearchParams(others.map((term) => term.split(/=(.*)/, 2)));
+    here.with({ why, and: String(and) || undefined }).go();
+  };
+  return form("finder", submit, input, h("button", "Why?"));
 }
 
 function filterBox(top) {
