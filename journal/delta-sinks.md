@@ -82,3 +82,8 @@ Neither was timed by itself, and nor were S3, partitions or many machines.
 
 `deltalake` 1.8 and Baton read the tables in the tests. Spark 4.3 with Delta 4.5 was tried once, by hand. It read every type, and found each row by filters on the statistics. It then turned on deletion vectors and V2 checkpoints,
 deleted and compacted between Baton's commits, and read from Baton's checkpoint.
+
+## What an independent check of the audit found
+
+A file that was written again was chosen among its job's by size and statistics. Two partitions' files can have both alike, as the partition's column is in neither: rows 1 and 2 of two versions, crosswise.
+One then got the other's rows. The partition's values now count too.

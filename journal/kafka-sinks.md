@@ -8,7 +8,12 @@ A run has one transactional id for each connection. `InitProducerId` ends the la
 is fenced in turn, so reading it is as good as a compare-and-set. The producer is kept for the next version, with the mark that it has committed.
 
 One reading is not enough. A group's coordinator that is cut off from the controller goes on giving old offsets. So a new producer reads the mark once more, from the broker that has just taken its own offset.
-That follows from the protocol, and has not been tried with such a broker.
+`tests/kafka/test_sink_coordinators.py` has such a broker.
+
+An independent check found two more ways to a duplicate, both by reading. Neither was brought about.
+
+- Brokers before 4.0 apply a committed offset on a thread of their own, after they have confirmed the transaction's end. So the first reading now asks for a stable offset.
+- A request to commit does not say which transaction it is for. One that was sent again may arrive late, and commit a part of the same producer's next version. Such a producer is no longer kept.
 
 ## Where the mark is
 
@@ -33,7 +38,17 @@ That follows from the protocol, and has not been tried with such a broker.
   The call now has a thread of its own, and idle connections are closed so that this ends.
 - All marks were first read by one client, with `ListConsumerGroupOffsets`. A worker died without a word while a new broker made its topic of offsets. There was no stack to look at, but the library's tracker has two
   open crashes in that call, for a coordinator that moves and for a request that goes on after its time. Each group now has a plain consumer. That costs a login for each, so a question about more than eight runs takes
-  marks of up to ten minutes' age. The call remains for the one reading above, where no other will do.
+  marks of up to ten minutes' age. The call was at first kept for the second reading, as only it shares the producer's idea of the coordinator.
+  The library's source shows the crash: on `NOT_COORDINATOR`, `rd_kafka_handle_OffsetFetch` hands `rk_cgrp` to `rd_kafka_cgrp_op`, which follows it, and only a consumer with a group has one. The call is now gone.
+
+  | another way to the second reading | |
+  | --- | --- |
+  | the same call from a consumer | It has its own cache of coordinators, and keeps the second crash. |
+  | committing a nonce first | The group has room for one offset in a topic of one partition. |
+  | interceptors, to learn who has answered | `rdkafka` cannot add them, and a consumer's coordinator has the id -1 there. |
+  | **the library's log** | It names the broker that has answered the producer, and each that a new consumer has taken for the coordinator. They must be one. If its wording changes, nothing is committed, and every test fails. |
+
+  A reader that was in steady use was also kept for ever, and so stayed with a deposed coordinator. It now lasts 30 s.
 - A group shows an offset only some time after its commit has been answered. For that moment a new run's mark seemed lost.
 
 ## Rights

@@ -49,6 +49,7 @@ broker.heartbeat.interval.ms=200
 broker.session.timeout.ms={session_ms}
 replica.lag.time.max.ms=3600000
 offsets.topic.replication.factor=1
+transaction.abort.timed.out.transaction.cleanup.interval.ms=500
 offsets.topic.num.partitions=2
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
@@ -56,7 +57,7 @@ transaction.state.log.num.partitions=1
 """
 SECOND = """
 process.roles=broker
-node.id=2
+node.id={id}
 controller.quorum.voters=1@127.0.0.1:{controller}
 controller.listener.names=CONTROLLER
 listeners=PLAINTEXT://{address}
@@ -64,6 +65,8 @@ log.dirs=data
 log.retention.ms=-1
 log.cleaner.dedupe.buffer.size=4000000
 broker.heartbeat.interval.ms=200
+offsets.topic.num.partitions=2
+transaction.state.log.num.partitions=1
 """
 # It starts sooner with these, and is slower afterwards.
 SHORT_LIVED = ("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
@@ -174,6 +177,19 @@ class Kafka:
         self._await_partitions(name, partitions)
         return name
 
+    def place(self, name, *replicas, **settings):
+        """Makes a topic with these brokers for each partition. The first of them leads."""
+        settings = {key.replace("_", "."): value for key, value in settings.items()}
+        wanted = NewTopic(name, len(replicas), replica_assignment=list(replicas), config=settings)
+        _done(self.admin.create_topics([wanted]))
+        self._await_partitions(name, len(replicas))
+        return name
+
+    def leaders(self, topic):
+        """As this broker knows them."""
+        partitions = self.producer().list_topics(topic).topics[topic].partitions
+        return {it.leader for it in partitions.values()}
+
     def grow(self, topic, partitions):
         _done(self.admin.create_partitions([NewPartitions(topic, partitions)]))
         self._await_partitions(topic, partitions)
@@ -223,17 +239,17 @@ class Kafka:
 
 
 class SecondBroker(Kafka):
-    """Broker 2 of the `first`'s cluster. It uses that one's `path_to_controller`."""
+    """Another broker of the `first`'s cluster. It uses that one's `path_to_controller`."""
 
-    def __init__(self, folder, first):
+    def __init__(self, folder, first, id=2):
         super().__init__(folder)
-        self._first = first
+        self._first, self._id = first, id
 
     def __enter__(self):
         self.folder.mkdir()
         self._reserved = {"plain": reserve_port()}
         self.address = f"127.0.0.1:{self._reserved['plain'].getsockname()[1]}"
-        settings = SECOND.format(address=self.address, controller=self._first.path_to_controller.port)
+        settings = SECOND.format(id=self._id, address=self.address, controller=self._first.path_to_controller.port)
         (self.folder / "server.properties").write_text(settings)
         return self._found(self._first.cluster_id)
 

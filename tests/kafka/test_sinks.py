@@ -14,7 +14,6 @@ from confluent_kafka.admin import OffsetSpec
 
 from harness import Cluster, baton, wait_for
 from harness.command import TIMEOUT_S
-from harness.kafka import Kafka
 from harness.secured import SecuredCluster
 from harness.small_runs import SmallRuns
 from test_backup import submit
@@ -26,6 +25,8 @@ from test_postgres import sink_writer, wait_for_reason
 Message = namedtuple("Message", "partition key value")
 DAYS = {"days": "days/{iteration}/"}
 IDS = "SELECT value AS id FROM range(3)"
+# The last messages of a transaction wait for a second, and the others go at once.
+LINGERING = "?linger.ms=1000&batch.num.messages=50"
 
 
 def to_topic(query, topic, iterations=1, key=(), connection="bus", **more):
@@ -171,34 +172,68 @@ def test_a_mark_is_renewed_and_a_lost_one_waits(broker, runs):
     assert values(broker, topic) == [1, 2]
 
 
-def test_a_writer_or_the_broker_fails_in_a_transaction(tmp_path):
-    rows, faults = 60_000, ["freeze", "kill", "kill the broker", "freeze"]
-    with (
-        Kafka(tmp_path / "kafka") as broker,
-        Cluster(tmp_path / "cluster", 3, BATON_KAFKA_BUS=broker.address) as cluster,
-    ):
-        runs, topic = SmallRuns(cluster, tmp_path), broker.create(2)
-        for version, fault in enumerate(faults, 1):
-            before = sum(ends(broker, topic).values())
-            runs.batch(version, {"id": range((version - 1) * rows, version * rows)})
-            if version == 1:
-                workflow = to_topic("SELECT id FROM days", topic, len(faults), ["id"], inputs=DAYS)
-                workflow["sinks"]["out"]["order_by"] = ["id"]
-                runs.submit(workflow, "--id", "live")
-            # Some partition must have got more than the last transaction's marker.
-            while sum(ends(broker, topic).values()) <= before + 2:
-                pass
-            victim = sink_writer(cluster)["pid"]
-            if fault == "kill the broker":
-                broker.kill()
-                broker.start()
-            else:
-                os.kill(victim, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-            reach(cluster, version)
-            if fault == "freeze":
-                os.kill(victim, signal.SIGCONT)
-            cluster.up()
-        assert values(broker, topic) == list(range(len(faults) * rows))
+class Stream:
+    """The run `live`, on a cluster with `LINGERING` connections."""
+
+    ROWS = 301
+
+    def __init__(self, broker, cluster, folder, topic):
+        self.broker, self.runs, self.topic, self.version = broker, SmallRuns(cluster, folder), topic, 0
+        self.feed()
+        workflow = to_topic("SELECT id FROM days", topic, "endless", ["id"], inputs=DAYS)
+        workflow["sinks"]["out"]["order_by"] = ["id"]
+        self.runs.submit(workflow, "--id", "live")
+        reach(cluster, 1)
+
+    def feed(self):
+        self.version += 1
+        self.runs.batch(self.version, {"id": range((self.version - 1) * self.ROWS, self.version * self.ROWS)})
+
+    def stop_writer_in_a_transaction(self):
+        """Gives the process, which has sent a part of a version."""
+
+        def attempt():
+            wait_for(
+                "the transactions to end", lambda: self.broker.is_stable(self.topic, ends(self.broker, self.topic))
+            )
+            before, victim = ends(self.broker, self.topic), sink_writer(self.runs.cluster)["pid"]
+            self.feed()
+            wait_for("some messages", lambda: ends(self.broker, self.topic) != before)
+            os.kill(victim, signal.SIGSTOP)
+            if sum(ends(self.broker, self.topic).values()) - sum(before.values()) < self.ROWS:
+                return victim
+            os.kill(victim, signal.SIGCONT)
+            reach(self.runs.cluster, self.version)
+
+        return wait_for("an open transaction", attempt)
+
+    def check(self):
+        reach(self.runs.cluster, self.version)
+        assert values(self.broker, self.topic) == list(range(self.version * self.ROWS))
+
+
+def test_a_writer_freezes_or_dies_in_a_transaction(broker, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, BATON_KAFKA_BUS=broker.address + LINGERING) as cluster:
+        stream = Stream(broker, cluster, tmp_path, broker.create(2))
+        victim = stream.stop_writer_in_a_transaction()
+        stream.check()
+        os.kill(victim, signal.SIGCONT)
+        os.kill(stream.stop_writer_in_a_transaction(), signal.SIGKILL)
+        stream.check()
+
+
+def test_a_transaction_that_takes_too_long_shows_nothing_and_comes_again(broker, tmp_path):
+    connection = f"{broker.address}{LINGERING}&transaction.timeout.ms=8000"
+    with Cluster(tmp_path / "cluster", 2, BATON_KAFKA_BUS=connection) as cluster:
+        stream = Stream(broker, cluster, tmp_path, topic := broker.create(2))
+        everyone = {stream.stop_writer_in_a_transaction()} | {it["pid"] for it in cluster.nodes("worker")}
+        for pid in everyone:
+            os.kill(pid, signal.SIGSTOP)
+        shown = values(broker, topic)
+        for pid in everyone:
+            os.kill(pid, signal.SIGCONT)
+        assert shown == list(range(len(shown))) and len(shown) % stream.ROWS == 0
+        stream.check()
 
 
 def test_a_worker_that_can_write_takes_over_from_one_that_can_only_read(broker, tmp_path):

@@ -142,6 +142,27 @@ def test_a_file_that_a_vacuum_takes_around_its_commit_is_written_again(runs, buc
     assert (bucket.ids(), staged in bucket.files()) == ([1, 3, 4], False)
 
 
+def test_a_file_is_not_written_again_with_the_rows_of_a_partition_that_looks_alike(runs, bucket):
+    query = "SELECT (value + $iteration) % 2 AS part, value AS id FROM range(2)"
+    workflow = to_table(query, bucket.path, 2)
+    workflow["sinks"]["out"] |= {"order_by": ["id"], "delta": {"path": bucket.path, "partition_by": ["part"]}}
+    # Both versions must share their files.
+    bucket.proxy.fault = lambda method, _: 403 if method == "PUT" else None
+    run = runs.finish(workflow)
+    bucket.proxy.fault = lambda *_: None
+    runs.cluster.command("status", run, "--follow")
+
+    def contents():
+        return {it: bucket.s3.client.get_object(Bucket=bucket.name, Key=it)["Body"].read() for it in bucket.files()}
+
+    before = contents()
+    assert len(before) == 2 and len(set(map(len, before.values()))) == 1
+    for name in before:
+        bucket.s3.client.delete_object(Bucket=bucket.name, Key=name)
+    wait_for("the files", lambda: set(bucket.files()) == set(before))
+    assert contents() == before
+
+
 def test_a_missing_file_that_cannot_be_written_again_is_reported(runs, bucket):
     step(runs, bucket, 1)
     reach(runs.cluster, 1)

@@ -61,11 +61,13 @@ pub struct JobRecipe {
 
 /// A file, as its commit describes it.
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Named {
     pub path: String,
     #[serde(default)]
     pub size: u64,
     pub stats: Option<String>,
+    pub partition_values: Option<BTreeMap<String, Option<String>>>,
 }
 
 /// What matters here of a line of a commit.

@@ -192,8 +192,13 @@ impl Lake {
         staged.names.iter().for_each(|(name, _)| unnamed.add(name));
         for file in missing {
             let mut written = staged.names.iter().zip(&staged.written.files);
-            let same =
-                written.find(|((_, bytes), it)| *bytes == file.size && file.stats.as_ref() == Some(&it.statistics));
+            let same = written.find(|((_, bytes), it)| {
+                // Two partitions' files can be alike in all else.
+                let values = target.destination.partition_by.iter().cloned().zip(it.partition.iter().cloned());
+                file.partition_values == Some(values.collect())
+                    && *bytes == file.size
+                    && file.stats.as_ref() == Some(&it.statistics)
+            });
             let ((name, _), _) = same.filter(|_| staged.recipe().digest == job.digest).ok_or_else(differs)?;
             let contents = in_time(async { place.store.get(&place.file(name)).await?.bytes().await }).await?;
             place.put_new(&place.file(&file.path), contents).await?;

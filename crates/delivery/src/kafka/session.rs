@@ -47,9 +47,9 @@ struct Shared {
     connection: String,
     /// By the run's uid.
     runs: Mutex<BTreeMap<String, Known>>,
-    /// The same, each with when it was last used.
+    /// The same, each with when it was made. A deposed coordinator goes on answering, so none is kept for over [`IDLE_TIME`].
     readers: Mutex<BTreeMap<String, (Instant, GroupReader)>>,
-    /// The same, and with the mark that it has committed.
+    /// The same, each with when it was last used, and the mark that it has committed.
     idle: Mutex<BTreeMap<String, (Instant, Producer, Mark)>>,
 }
 
@@ -89,22 +89,23 @@ impl Sink for Brokers {
 }
 
 impl Shared {
-    async fn read_mark(self: &Arc<Self>, uid: &str, topic: &str) -> Result<Option<Mark>> {
+    async fn read_mark(self: &Arc<Self>, uid: &str, topic: &str) -> Result<()> {
         let (kept, group) = (self.readers.lock().remove(uid), marks::name(uid, &self.connection));
         let (connection, topic, asked_at) =
             (operators_name(&self.connection).to_owned(), topic.to_owned(), Instant::now());
+        let made_at = kept.as_ref().map_or(asked_at, |(made_at, _)| *made_at);
         let reading = blocking(move || {
             let reader = kept.map_or_else(|| GroupReader::new(&connection, &group), |(_, reader)| Ok(reader))?;
             reader.offset(&topic).map(|found| (reader, found.map(Mark::read)))
         });
         let (reader, mark) = reading.await?;
-        self.note(uid, asked_at, mark.clone());
+        self.note(uid, asked_at, mark);
         let mut readers = self.readers.lock();
-        readers.insert(uid.into(), (Instant::now(), reader));
-        let oldest = readers.values().map(|(used_at, _)| *used_at).min().filter(|_| readers.len() > MOST_READERS);
-        readers.retain(|_, (used_at, _)| Some(*used_at) != oldest);
+        readers.insert(uid.into(), (made_at, reader));
+        let oldest = readers.values().map(|(made_at, _)| *made_at).min().filter(|_| readers.len() > MOST_READERS);
+        readers.retain(|_, (made_at, _)| Some(*made_at) != oldest);
         self.close_idle_later();
-        Ok(mark)
+        Ok(())
     }
 
     /// Reads these runs' marks, and gives the failures by uid. It fails itself if the brokers tell nothing.
@@ -116,7 +117,7 @@ impl Shared {
         let mut has_answer = false;
         while let Some((uid, found)) = outcomes.next().await {
             match found {
-                Ok(_) => has_answer = true,
+                Ok(()) => has_answer = true,
                 Err(failure) if !has_answer && failures.len() + 1 == MOST_READERS.min(runs.len()) => {
                     return Err(failure);
                 }
@@ -172,7 +173,7 @@ impl Shared {
         tokio::spawn(async move {
             sleep(IDLE_TIME).await;
             brokers.idle.lock().retain(|_, (used_at, ..)| used_at.elapsed() < IDLE_TIME);
-            brokers.readers.lock().retain(|_, (used_at, _)| used_at.elapsed() < IDLE_TIME);
+            brokers.readers.lock().retain(|_, (made_at, _)| made_at.elapsed() < IDLE_TIME);
         });
     }
 }
@@ -189,11 +190,16 @@ impl TopicSession {
         let mut transaction = match idle {
             Some((_, producer, mark)) => Transaction { producer, before: Some(mark), is_own: true },
             None => {
-                let producer = brokers.open(run, name).await?;
-                Transaction { producer, before: brokers.read_mark(&run.uid, &run.sinks[0].table).await?, is_own: false }
+                let (producer, asked_at) = (brokers.open(run, name.clone()).await?, Instant::now());
+                let (connection, topic) = (operators_name(&run.connection).to_owned(), run.sinks[0].table.clone());
+                let before =
+                    blocking(move || GroupReader::settled_offset(&connection, &name, &topic)).await?.map(Mark::read);
+                brokers.note(&run.uid, asked_at, before.clone());
+                Transaction { producer, before, is_own: false }
             }
         };
         if transaction.before.as_ref().map(|mark| mark.version) != from {
+            brokers.readers.lock().remove(&run.uid);
             return Err(RetryableFailure::Fenced);
         }
         let begun = blocking(move || transaction.producer.begin().map(|()| transaction)).await?;
@@ -206,19 +212,21 @@ impl TopicSession {
         let next = next(&before.clone().unwrap_or_default());
         let (name, topic, offset) =
             (marks::name(&run.uid, &run.connection), run.sinks[0].table.clone(), next.to_offset());
+        let (connection, brokers) = (operators_name(&run.connection).to_owned(), &self.brokers);
         let committing = blocking(move || {
-            producer.send_offset(&name, &topic, &offset)?;
+            let taker = producer.send_offset(&name, &topic, &offset)?;
             // A deposed coordinator of the group goes on giving old offsets, but takes no new one.
             let as_stored = |mark: Option<Mark>| mark.map(|it| (it.version, it.to_offset().metadata));
-            if !is_own && as_stored(producer.offset_before(&name)?.map(Mark::read)) != as_stored(before) {
-                return Err(ProducerError::Fenced);
+            let there = || GroupReader::offset_at(&connection, &name, &topic, taker);
+            if !is_own && as_stored(there()?.map(Mark::read)) != as_stored(before) {
+                return Err(ProducerError::Other("a broker has given an outdated mark".into()));
             }
-            producer.commit().map(|()| producer)
+            producer.commit().map(|()| Some(producer).filter(Producer::is_reusable))
         });
-        let (producer, brokers) = (committing.await?, &self.brokers);
+        let producer = committing.await.inspect_err(|_| _ = brokers.readers.lock().remove(&run.uid))?;
         brokers.note(&run.uid, Instant::now() + SETTLING_TIME, Some(next.clone()));
         let mut idle = brokers.idle.lock();
-        if idle.len() < MOST_IDLE {
+        if let Some(producer) = producer.filter(|_| idle.len() < MOST_IDLE) {
             idle.insert(run.uid.clone(), (Instant::now(), producer, next));
             brokers.close_idle_later();
         }

@@ -1,6 +1,7 @@
 //! Reads a consumer group's offset, without joining the group.
 //!
-//! One client could ask about any group, by `ListConsumerGroupOffsets`. But the library crashes in that if a coordinator moves.
+//! One client could ask about any group, by `ListConsumerGroupOffsets`. But the library crashes in that: in a client without a group if
+//! the coordinator moves, and in any if it is found too late.
 
 use std::{
     mem::ManuallyDrop,
@@ -9,6 +10,7 @@ use std::{
 
 use rdkafka::{
     Offset, TopicPartitionList,
+    bindings::rd_kafka_outq_len,
     consumer::{BaseConsumer, Consumer},
     error::RDKafkaErrorCode as Code,
 };
@@ -16,7 +18,8 @@ use rdkafka::{
 use super::{
     connection::variable_of,
     native::{GLANCE, code_of},
-    producer::{Complaints, GroupOffset, ProducerError, client, explain},
+    overheard::Overheard,
+    producer::{GroupOffset, ProducerError, client, explain},
     retries::is_passing,
 };
 
@@ -26,15 +29,47 @@ const ATTEMPT: Duration = Duration::from_secs(2);
 
 /// A client of one group. Its calls block.
 pub struct GroupReader {
-    client: ManuallyDrop<BaseConsumer<Complaints>>,
+    client: ManuallyDrop<BaseConsumer<Overheard>>,
     variable: String,
 }
 
 impl GroupReader {
     /// It does not wait for open transactions, as only their next writer may end them.
     pub fn new(connection: &str, group: &str) -> Result<Self, ProducerError> {
+        Self::with(connection, group, None)
+    }
+
+    /// The offset once no transaction has another pending. Some brokers show a new one only a while after its commit has ended.
+    pub fn settled_offset(connection: &str, group: &str, topic: &str) -> Result<Option<GroupOffset>, ProducerError> {
+        Self::with(connection, group, Some(("isolation.level", "read_committed")))?.offset(topic)
+    }
+
+    /// The offset as this `broker` has it, and no other. It fails unless that is soon named as the coordinator.
+    pub fn offset_at(
+        connection: &str,
+        group: &str,
+        topic: &str,
+        broker: i32,
+    ) -> Result<Option<GroupOffset>, ProducerError> {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            let reader = Self::with(connection, group, Some(("debug", "cgrp")))?;
+            let found = reader.offset(topic)?;
+            if reader.client.context().notes().coordinators == [broker].into() {
+                return Ok(found);
+            }
+            std::thread::sleep(5 * GLANCE);
+        }
+        Err(ProducerError::Other(format!(
+            "the brokers in {} disagree on a group's coordinator",
+            variable_of(connection)
+        )))
+    }
+
+    fn with(connection: &str, group: &str, setting: Option<(&str, &str)>) -> Result<Self, ProducerError> {
         let variable = variable_of(connection);
         let fixed = [("group.id", group), ("isolation.level", "read_uncommitted"), ("enable.auto.commit", "false")];
+        let fixed = Vec::from_iter(fixed.into_iter().chain(setting));
         Ok(Self { client: ManuallyDrop::new(client(&variable, &[], &fixed)?), variable })
     }
 
@@ -49,11 +84,14 @@ impl GroupReader {
                 let Offset::Offset(offset) = entry.error().map(|()| entry.offset())? else { return Ok(None) };
                 Ok(Some(GroupOffset { offset: offset as u64, metadata: entry.metadata().into() }))
             });
-            while self.client.poll(Duration::ZERO).is_some() {}
+            // SAFETY: the client is alive.
+            for _ in 0..unsafe { rd_kafka_outq_len(self.client.client().native_ptr()) } {
+                self.client.poll(Duration::ZERO);
+            }
             let code = match answer.map_err(code_of) {
                 Ok(found) => return Ok(found),
                 Err(Code::UnknownTopicOrPartition | Code::UnknownTopicId | Code::GroupIdNotFound) => return Ok(None),
-                Err(code) => self.client.context().first().unwrap_or(code),
+                Err(code) => self.client.context().notes().failure.unwrap_or(code),
             };
             let is_moving = matches!(
                 code,
@@ -61,6 +99,7 @@ impl GroupReader {
                     | Code::CoordinatorNotAvailable
                     | Code::CoordinatorLoadInProgress
                     | Code::WaitingForCoordinator
+                    | Code::UnstableOffsetCommit
             );
             if !(is_moving || is_passing(code)) || began.elapsed() > PATIENCE {
                 return Err(explain(&self.variable, code));

@@ -15,7 +15,7 @@
 //! | `gaps` | whether offsets without a committed record are those of transactions |
 //! | `cutter` | finding the end of each batch |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
-//! | `producer`, `group` | the clients by which `baton-delivery` writes to topics |
+//! | `producer`, `group`, `overheard` | the clients by which `baton-delivery` writes to topics |
 
 mod canvass;
 mod connection;
@@ -26,6 +26,7 @@ mod group;
 mod json;
 mod listener;
 mod native;
+mod overheard;
 mod pool;
 mod producer;
 mod reader;

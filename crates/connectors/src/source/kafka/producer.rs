@@ -3,33 +3,32 @@
 use std::{
     ffi::CString,
     mem::ManuallyDrop,
-    ptr::{null, null_mut},
-    sync::{Arc, OnceLock, mpsc},
+    ptr::null_mut,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
 use rdkafka::{
-    ClientConfig, ClientContext, Offset, TopicPartitionList,
+    ClientConfig, Offset, TopicPartitionList,
     bindings::*,
     config::{FromClientConfigAndContext, RDKafkaLogLevel},
-    consumer::ConsumerContext,
     error::{KafkaError, RDKafkaErrorCode as Code},
-    message::DeliveryResult,
-    producer::{BaseProducer, BaseRecord, Producer as _, ProducerContext, PurgeConfig},
+    producer::{BaseProducer, Producer as _, PurgeConfig},
 };
 
 use super::{
     connection::{bad_setting, connection_in, properties, variable_of},
-    native::{GLANCE, Owned, check, code_of, list},
+    native::{GLANCE, Owned, check, code_of},
+    overheard::Overheard,
 };
 
 /// For any one answer. By default the brokers take up to 11 s to replace a dead leader.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// For any message to be acknowledged. A quota holds an answer back for up to 30 s.
 const LONGEST_SILENCE: Duration = Duration::from_secs(40);
-/// The most that the library takes. It frees a request twice if that goes on after its time is up.
-const REQUEST_TIME_MS: i32 = 3_600_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// In place of a partition.
+const BY_KEY: i32 = -1;
 
 /// A connection may override these.
 const DEFAULTS: [(&str, &str); 4] = [
@@ -75,43 +74,9 @@ pub struct GroupOffset {
 
 /// After an error it must be dropped, which aborts its transaction in the background.
 pub struct Producer {
-    client: ManuallyDrop<Arc<BaseProducer<Complaints>>>,
+    client: ManuallyDrop<Arc<BaseProducer<Overheard>>>,
     variable: String,
     is_in_transaction: bool,
-}
-
-/// The first failure that the library does not, or should not, get over by itself. Its log may quote secrets, and goes no further.
-#[derive(Default)]
-pub(super) struct Complaints(OnceLock<Code>);
-
-impl Complaints {
-    pub fn first(&self) -> Option<Code> {
-        self.0.get().copied()
-    }
-}
-
-impl ConsumerContext for Complaints {}
-
-impl ClientContext for Complaints {
-    fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
-
-    fn error(&self, error: KafkaError, _: &str) {
-        if let refusal @ (Code::Authentication | Code::SSL) = code_of(error) {
-            self.0.get_or_init(|| refusal);
-        }
-    }
-}
-
-impl ProducerContext for Complaints {
-    type DeliveryOpaque = ();
-
-    fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
-        // The others are purged because of the one that has the cause.
-        let code = outcome.as_ref().err().map(|(error, _)| code_of(error.clone()));
-        if let Some(code) = code.filter(|code| !matches!(code, Code::PurgeQueue | Code::PurgeInflight)) {
-            self.0.get_or_init(|| code);
-        }
-    }
 }
 
 impl Producer {
@@ -122,6 +87,7 @@ impl Producer {
             ("enable.idempotence", "true"),
             ("acks", "all"),
             ("delivery.report.only.error", "true"),
+            ("debug", "protocol"),
         ];
         let variable = variable_of(connection);
         Ok(Self {
@@ -173,21 +139,40 @@ impl Producer {
 
     /// Adds messages to the transaction, each a key and a value.
     pub fn send<'a>(&self, topic: &str, messages: impl Iterator<Item = (Option<&'a [u8]>, &'a [u8])>) -> Result<()> {
-        for (key, value) in messages {
-            let mut record = BaseRecord { key, ..BaseRecord::to(topic).payload(value) };
-            while let Err((error, back)) = self.client.send(record) {
-                if error.rdkafka_error_code() != Some(Code::QueueFull) {
-                    return Err(self.failure(error));
-                }
-                self.await_queue(self.client.in_flight_count() / 8 * 7)?;
-                record = back;
+        // SAFETY: the name is copied, and the handle is dropped before the client.
+        let topic = unsafe {
+            Owned::new(rd_kafka_topic_new(self.native(), c_string(topic).as_ptr(), null_mut()), rd_kafka_topic_destroy)
+        };
+        let topic = topic.ok_or_else(|| self.explain(Code::InvalidTopic))?;
+        let mut messages = Vec::from_iter(messages.map(|(key, value)| rd_kafka_message_t {
+            err: rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR_NO_ERROR,
+            rkt: null_mut(),
+            partition: BY_KEY,
+            payload: value.as_ptr().cast_mut().cast(),
+            len: value.len(),
+            key: key.map_or(null_mut(), |key| key.as_ptr().cast_mut().cast()),
+            key_len: key.map_or(0, <[u8]>::len),
+            offset: 0,
+            _private: null_mut(),
+        }));
+        let mut rest = &mut messages[..];
+        loop {
+            // SAFETY: keys and values are only read, and are copied before the call ends.
+            unsafe {
+                rd_kafka_produce_batch(topic.0, BY_KEY, RD_KAFKA_MSG_F_COPY, rest.as_mut_ptr(), rest.len() as i32)
+            };
+            match rest.iter().enumerate().find_map(|(at, message)| Some((at, check(message.err).err()?))) {
+                None => return self.check_complaints(),
+                // Then it has taken none of the later ones either.
+                Some((at, Code::QueueFull)) => rest = &mut rest[at..],
+                Some((_, code)) => return Err(self.explain(code)),
             }
+            self.await_queue(self.client.in_flight_count() / 8 * 7)?;
         }
-        self.check_complaints()
     }
 
-    /// Adds the group's new offset to the transaction, once the brokers have all its messages.
-    pub fn send_offset(&self, group: &str, topic: &str, new: &GroupOffset) -> Result<()> {
+    /// Adds the group's new offset to the transaction, once the brokers have all its messages. Gives the broker that has taken it.
+    pub fn send_offset(&self, group: &str, topic: &str, new: &GroupOffset) -> Result<i32> {
         self.await_queue(0)?;
         let (group, mut offsets) = (c_string(group), TopicPartitionList::new());
         let mut entry = offsets.add_partition(topic, 0);
@@ -205,7 +190,10 @@ impl Producer {
         };
         // The call does not keep to its limit while the group has no coordinator.
         _ = std::thread::Builder::new().name("kafka-offset".into()).spawn(send);
-        answers.recv_timeout(PATIENCE).unwrap_or(Err(Code::OperationTimedOut)).map_err(|code| self.explain(code))
+        answers.recv_timeout(PATIENCE).unwrap_or(Err(Code::OperationTimedOut)).map_err(|code| self.explain(code))?;
+        self.await_queue(0)?;
+        let taker = self.client.context().notes().offset_taker.take();
+        taker.ok_or_else(|| self.explain(Code::WaitingForCoordinator))
     }
 
     /// Comes after [`Producer::send_offset`]. If it fails, the transaction may be committed all the same.
@@ -215,23 +203,10 @@ impl Producer {
         Ok(())
     }
 
-    /// What the group has committed, by the coordinator that has just taken [`Producer::send_offset`], and so is not deposed.
-    /// It must come right after that, and seldom: the library crashes if the coordinator moves in between.
-    pub fn offset_before(&self, group: &str) -> Result<Option<GroupOffset>> {
-        let client = self.native();
-        // SAFETY: the request copies its arguments, and an event is its taker's. The client outlives the queue.
-        let answer = unsafe {
-            let queue = Owned::new(rd_kafka_queue_new(client), rd_kafka_queue_destroy).expect("a client makes queues");
-            let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_ANY);
-            let options = Owned::new(options, rd_kafka_AdminOptions_destroy).expect("any request has options");
-            rd_kafka_AdminOptions_set_request_timeout(options.0, REQUEST_TIME_MS, null_mut(), 0);
-            let mut request = rd_kafka_ListConsumerGroupOffsets_new(c_string(group).as_ptr(), null());
-            rd_kafka_ListConsumerGroupOffsets(client, &mut request, 1, options.0, queue.0);
-            rd_kafka_ListConsumerGroupOffsets_destroy(request);
-            let event = Owned::new(rd_kafka_queue_poll(queue.0, PATIENCE.as_millis() as i32), rd_kafka_event_destroy);
-            event.map_or(Err(Code::OperationTimedOut), |event| offset_in(&event))
-        };
-        answer.map_err(|code| self.explain(code))
+    /// Whether it may begin another transaction. A request to commit does not say which transaction it is for. So one that was
+    /// sent again may still arrive, and commit a part of the next.
+    pub fn is_reusable(&self) -> bool {
+        self.await_queue(0).is_ok() && self.client.context().notes().unanswered_ends == 0
     }
 
     /// Waits until at most so many messages are unacknowledged.
@@ -254,7 +229,8 @@ impl Producer {
     }
 
     fn check_complaints(&self) -> Result<()> {
-        self.client.context().first().map_or(Ok(()), |code| Err(self.explain(code)))
+        let failure = self.client.context().notes().failure;
+        failure.map_or(Ok(()), |code| Err(self.explain(code)))
     }
 
     fn native(&self) -> *mut rd_kafka_t {
@@ -269,7 +245,7 @@ impl Producer {
     fn explain(&self, code: Code) -> ProducerError {
         self.client.poll(GLANCE);
         let fatal = self.client.client().fatal_error().map(|(code, _)| code);
-        explain(&self.variable, fatal.or(self.client.context().first()).unwrap_or(code))
+        explain(&self.variable, fatal.or(self.client.context().notes().failure).unwrap_or(code))
     }
 }
 
@@ -291,13 +267,13 @@ impl Drop for Producer {
 /// One with the connection in this variable, which overrides the `tuning` and not what is `fixed`.
 pub(super) fn client<T>(variable: &str, tuning: &[(&str, &str)], fixed: &[(&str, &str)]) -> Result<T>
 where
-    T: FromClientConfigAndContext<Complaints>,
+    T: FromClientConfigAndContext<Overheard>,
 {
     let settings = connection_in(variable).ok_or_else(|| ProducerError::Other(format!("{variable} is not set")))?;
     let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
     let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(settings)).chain(fixed.iter().map(owned));
     let client =
-        ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Emerg).create_with_context(Complaints::default());
+        ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Debug).create_with_context(Overheard::default());
     client.map_err(|error| ProducerError::Other(bad_setting(variable, settings, error)))
 }
 
@@ -325,28 +301,6 @@ pub(super) fn explain(variable: &str, code: Code) -> ProducerError {
     })
 }
 
-/// What an answer to `ListConsumerGroupOffsets` has for the first partition of a topic.
-fn offset_in(event: &Owned<rd_kafka_event_t>) -> std::result::Result<Option<GroupOffset>, Code> {
-    // SAFETY: all that is read belongs to `event`.
-    unsafe {
-        check(rd_kafka_event_error(event.0))?;
-        let result = rd_kafka_event_ListConsumerGroupOffsets_result(event.0);
-        let group = *list(rd_kafka_ListConsumerGroupOffsets_result_groups, result).first().ok_or(Code::BadMessage)?;
-        check(rd_kafka_error_code(rd_kafka_group_result_error(group)))?;
-        let Some(partitions) = rd_kafka_group_result_partitions(group).as_ref() else { return Ok(None) };
-        let mut entries = (0..partitions.cnt as usize).map(|at| &*partitions.elems.add(at));
-        let Some(entry) = entries.find(|entry| entry.partition == 0) else { return Ok(None) };
-        check(entry.err)?;
-        let metadata = match entry.metadata.is_null() {
-            true => String::new(),
-            false => {
-                String::from_utf8_lossy(std::slice::from_raw_parts(entry.metadata.cast(), entry.metadata_size)).into()
-            }
-        };
-        Ok(entry.offset.try_into().ok().map(|offset| GroupOffset { offset, metadata }))
-    }
-}
-
 fn c_string(name: &str) -> CString {
-    CString::new(name).expect("a group's name is made of a uid and a connection's name")
+    CString::new(name).expect("names of groups and topics have been checked")
 }
