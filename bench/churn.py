@@ -145,6 +145,13 @@ def cluster(folder: Path, options: Options) -> Iterator[list[Machine]]:
         yield machines
 
 
+def own_network(options: Options) -> None:
+    """Starts this program anew with a network of its own, if it is to be narrowed."""
+    if options.mbit and not os.environ.get("CHURN_HAS_NETWORK"):
+        inside = ["sh", "-ec", 'PATH=$PATH:/usr/sbin; ip link set lo up; CHURN_HAS_NETWORK=1 exec "$@"', "sh"]
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *inside, sys.executable, *sys.argv])
+
+
 def narrow(machines: list[Machine], mbit: int) -> None:
     """Each machine answers calls at this rate, and so gives rows away no faster. This needs a network of its own."""
     script = ["qdisc replace dev lo root pfifo", "qdisc replace dev lo root handle 1: htb"]
@@ -329,9 +336,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=int, help="the rate at which a machine answers calls, as for copies of its rows")
     parser.add_argument("--keep", type=Path, help="a folder for each scenario's logs")
     options = parser.parse_args()
-    if options.mbit and not os.environ.get("CHURN_HAS_NETWORK"):
-        inside = ["sh", "-ec", 'PATH=$PATH:/usr/sbin; ip link set lo up; CHURN_HAS_NETWORK=1 exec "$@"', "sh"]
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", *inside, sys.executable, *sys.argv])
+    own_network(options)
     os.environ.setdefault("BATON_CACHE_DISK", "0")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     print(f"{'':22}seconds  ratio  first save  longest gap  epochs  saved by {PATIENCE}x    digest")

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, bail};
 use baton_client::Identity;
 use baton_columns::{Kernels, simd::Level};
 use baton_delivery::{Connection, Trust};
-use baton_node::{CacheBudgets, Pose, Tuning};
+use baton_node::{CacheBudgets, Pose, Sharing, Tuning};
 use baton_optimizer::{DisabledRules, Replanning};
 use baton_plan::Strategy;
 use baton_protocol::{admission::Policy, delivery};
@@ -164,6 +164,11 @@ pub struct Config {
     #[arg(long, env = "BATON_PACE_MS", value_name = "N", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().pace_time.as_millis() as u64)]
     pace_ms: u64,
+    /// When workers copy each other's rows, so that the quick can run some of the slow's: `auto` once a long loop keeps
+    /// them waiting, `always`, or `never`
+    #[arg(long, env = "BATON_SHARING", default_value = "auto", help_heading = EXPERIMENTS)]
+    #[arg(value_parser = one_of(&[("auto", Sharing::Auto), ("always", Sharing::Always), ("never", Sharing::Never)]))]
+    sharing: Sharing,
     /// Whether expressions use Baton's own kernels where it has any, or only those of Arrow and DataFusion
     #[arg(long, env = "BATON_KERNELS", default_value = "fast", help_heading = EXPERIMENTS)]
     #[arg(value_parser = one_of(&[("fast", Kernels::Fast), ("plain", Kernels::Plain)]))]
@@ -283,6 +288,7 @@ impl Config {
             credit_bytes: self.credit_bytes as usize,
             sink_bytes_per_worker: self.sink_bytes_per_worker.max(1),
             pace_time: Duration::from_millis(self.pace_ms),
+            sharing: self.sharing,
             wave_bytes: self.wave_bytes,
             copied_input_bytes: self.copy_bytes,
             min_split_bytes: self.split_bytes,

@@ -243,6 +243,9 @@ pub struct Checkpoints {
     /// If one of them asks for a snapshot: how long the slowest expects that to take.
     #[serde(default)]
     pub snapshot_cost: Option<Duration>,
+    /// Of the rows that have a second holder.
+    #[serde(default)]
+    pub balance: crate::sharing::Balance,
 }
 
 impl Checkpoints {
@@ -253,6 +256,7 @@ impl Checkpoints {
         self.carried.extend(other.carried);
         self.is_put_off |= other.is_put_off;
         self.snapshot_cost = self.snapshot_cost.max(other.snapshot_cost);
+        self.balance.merge(other.balance);
     }
 
     /// How much of Loop End's memory they take.

@@ -214,6 +214,12 @@ impl<S: Clone, O> Ledger<S, O> {
         underway.checkpoints.merge(checkpoints);
     }
 
+    /// Whether all `Checkpoint` markers of the version have come, and some rows have run twice or never. It is then never complete.
+    pub fn is_miscounted(&self, version: Version) -> bool {
+        let checkpoints = self.underway.get(&version).map(|underway| &underway.checkpoints);
+        checkpoints.is_some_and(|it| it.workers == self.workers && !it.balance.is_even())
+    }
+
     /// An iteration has failed. Those before it go on, and may fail too: the earliest decides, whichever is first.
     pub fn fail(&mut self, version: Version, cause: Failure) {
         if self.failure.as_ref().is_none_or(|(earliest, _)| version < *earliest) {
@@ -267,7 +273,8 @@ impl<S: Clone, O> Ledger<S, O> {
     pub fn complete_through(&self) -> Version {
         let is_complete = |(version, underway): &(&Version, &Underway<O>)| {
             let has_failed = self.failure.as_ref().is_some_and(|(failed, _)| failed <= *version);
-            underway.checkpoints.workers == self.workers && underway.output.is_some() && !has_failed
+            let Checkpoints { workers, balance, .. } = underway.checkpoints;
+            workers == self.workers && balance.is_even() && underway.output.is_some() && !has_failed
         };
         self.cut + self.underway.iter().take_while(is_complete).count() as u64
     }
@@ -338,6 +345,22 @@ mod tests {
         complete(&mut ledger, 37);
         let cut = ledger.cut().unwrap();
         assert_eq!((numbers(&cut), cut.pending, cut.ending), (vec![37, 38], vec![39, 40, 41], None));
+    }
+
+    #[test]
+    fn a_version_that_has_run_a_piece_twice_or_never_is_not_saved() {
+        for runs in 0..3 {
+            let (mut ledger, mut owner, mut helper) = (three_in_flight(), of_workers(1), of_workers(1));
+            owner.balance.own(7 << 100);
+            (0..runs).for_each(|_| helper.balance.run(7 << 100));
+            ledger.set_state(40, 40);
+            ledger.set_output(37, (), 0);
+            ledger.checkpoint(37, owner);
+            assert!(!ledger.is_miscounted(37));
+            ledger.checkpoint(37, helper);
+            complete(&mut ledger, 38);
+            assert_eq!((ledger.is_miscounted(37), ledger.cut().is_none()), (runs != 1, runs != 1));
+        }
     }
 
     fn put_off(ledger: &mut Ledger<Version, ()>, version: Version) {

@@ -4,6 +4,7 @@
 //! Loop End opens it ([`ledger`]); its markers and rows go down channels ([`frame`], [`credit`]) and meet again at each
 //! fan-in ([`align`]); its checkpoint ([`checkpoint`]) is copied to several machines ([`copies`]); and one write to the
 //! run's [`record`] makes it saved. On a wide worker group, markers are merged on their way ([`grid`], [`relay`]).
+//! Workers that hold the same rows settle which of them runs those ([`sharing`]).
 //! Before all that, a run waits for its turn ([`admission`]). Readers see as much of it as is [`visible`].
 //! A run that [`crashes`] workers or passes its [`quota`] is brought to a [`halt`], and one that lacks something waits in a
 //! [`pause`].
@@ -55,6 +56,7 @@ pub mod retry_status;
 pub mod review;
 pub mod saving;
 pub mod sent_models;
+pub mod sharing;
 pub mod stored;
 pub mod text;
 pub mod view;

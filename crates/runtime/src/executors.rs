@@ -231,6 +231,10 @@ impl Executors {
                 attribute_future(executor.start.crash_scope.tag, rehearsing).await?;
                 Reply::Yes
             }
+            Request::Lot { fence, stage, lot } => Reply::Lot(self.get(fence)?.offer_lot(stage, lot)?),
+            Request::Pieces { fence, stage, lot, source, positions } => {
+                Reply::Rows(self.get(fence)?.encode_pieces((stage, lot, source), positions).await?)
+            }
             Request::Prepared { fence } => self.get(fence)?.until_row_is_prepared().await.map(|()| Reply::Yes)?,
             Request::File { fence, name: file } => {
                 Reply::File(self.store.get(&self.get(fence)?.start.run, file).await.ok())

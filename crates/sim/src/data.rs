@@ -52,6 +52,29 @@ pub fn complete() -> String {
     COMPLETE.display().to_string()
 }
 
+/// A data root with only the `events`, two to a file, so that each worker has many splits.
+pub fn in_many_files() -> String {
+    static ROOT: LazyLock<PathBuf> = LazyLock::new(|| {
+        let root = COMPLETE.with_file_name("many-files");
+        copy_in_pairs(&root).unwrap_or_else(|error| panic!("cannot write {}: {error}", root.display()));
+        root
+    });
+    ROOT.display().to_string()
+}
+
+fn copy_in_pairs(root: &Path) -> io::Result<()> {
+    let _lock = lock(root)?;
+    for (part, file) in
+        (0..).map_while(|part| fs::read_to_string(COMPLETE.join(format!("events/{part}.csv"))).ok()).enumerate()
+    {
+        let lines = Vec::from_iter(file.lines());
+        for (pair, rows) in lines[1..].chunks(2).enumerate() {
+            write(&root.join(format!("events/{part}-{pair}.csv")), &format!("{}\n{}\n", lines[0], rows.join("\n")))?;
+        }
+    }
+    Ok(())
+}
+
 /// Whether the batch of `day` has a row with these values.
 pub fn has_event(day: u64, region: &str, amount: &str) -> bool {
     let mut files = (0..).map_while(|part| fs::read_to_string(COMPLETE.join(format!("days/{day}/{part}.csv"))).ok());

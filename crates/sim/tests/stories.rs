@@ -562,6 +562,12 @@ fn a_rolling_restart_hands_rows_over_and_loses_no_epoch() {
 }
 
 #[test]
+fn helpers_run_rows_of_a_slow_worker_once_each_whoever_fails() {
+    check("shared_rows", 24, ("faults just after rows were borrowed", 24));
+    check("shared_storm", 24, ("storms in which rows were copied", 6));
+}
+
+#[test]
 fn a_standby_that_fails_or_whose_coordinator_is_deposed_harms_no_run() {
     let first = first_seed_of("stricken_standby");
     let summary = sweep(first..first + 40, None);

@@ -60,6 +60,6 @@ pub use crate::{
     sources::{Captor, Groups},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
     text_uses::unlike_text_in,
-    tuning::Tuning,
+    tuning::{Sharing, Tuning},
     used_columns::lost_column,
 };

@@ -40,6 +40,9 @@ pub struct Tuning {
     pub rows_per_piece: u64,
     /// The workers' pace is measured over no less time.
     pub pace_time: Duration,
+    /// When workers copy each other's rows, so that work can move within a version.
+    #[serde(default)]
+    pub sharing: Sharing,
     /// A worker is given this many hundredths of the splits that it must read from the source, and asks for more as it goes.
     pub given_percent: usize,
     /// A wave of a shuffle has about this much input for each thread. `None` leaves it to the kind of network.
@@ -64,6 +67,18 @@ pub struct Tuning {
     pub admission: Policy,
 }
 
+/// See [`Tuning::sharing`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sharing {
+    /// Each row has one holder, as in the release before.
+    #[default]
+    Never,
+    /// Once a long loop keeps them waiting.
+    Auto,
+    /// From the first version on, however few the rows.
+    Always,
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -81,6 +96,7 @@ impl Default for Tuning {
             rows_per_spreading_shard: 800_000,
             rows_per_piece: 50_000,
             pace_time: Duration::from_millis(250),
+            sharing: Sharing::Auto,
             given_percent: 25,
             wave_bytes: None,
             min_split_bytes: 6 << 20,

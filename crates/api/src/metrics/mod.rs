@@ -108,6 +108,10 @@ fn add_cache(page: &Page, WorkerMetrics { cache, .. }: &WorkerMetrics) {
     page.counter("baton_cache_resumed_rows_total", help, cache.resumed_rows as f64);
     let help = "Rows whose matches a join has found in the cache, and has not fetched from other workers.";
     page.counter("baton_cache_reused_matches_total", help, cache.reused_matches as f64);
+    let help = "Bytes of other workers' rows that were copied, so that this worker can run some in their place.";
+    page.counter("baton_cache_copied_bytes_total", help, cache.copied_bytes as f64);
+    let help = "Rows of other workers that this worker has run in their place.";
+    page.counter("baton_cache_borrowed_rows_total", help, cache.borrowed_rows as f64);
 }
 
 async fn cluster(Extension(worker): Extension<Worker>) -> Page {

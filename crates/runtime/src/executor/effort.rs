@@ -16,7 +16,7 @@ use crate::message::Effort;
 pub(super) enum Purpose {
     /// The work before the loop, or rows that change hands.
     Preparing,
-    /// Rows that are given away whenever the loop leaves a thread idle.
+    /// Rows that are given away or copied whenever the loop leaves a thread idle.
     Giving,
     /// Compiling a version's rules. That goes ahead of the run's other jobs.
     Binding,

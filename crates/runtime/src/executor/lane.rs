@@ -21,6 +21,7 @@ use super::{
     outbox::StepOutbox,
     piecemeal::Piecemeal,
     scan,
+    sharing::Round,
     splits::SplitQueue,
     topology::{Parcel, check_savable},
     version::Opened,
@@ -46,6 +47,8 @@ pub(super) enum Intake {
     Feed(Feed),
     /// One split after another, before the loop.
     Splits(Arc<SplitQueue>),
+    /// Pieces of its worker's rows and of others', as their owners decide.
+    Shared(Arc<Round>),
     /// This queue of the stage's inlet.
     Inlet(usize),
     /// The same, after the rows that earlier epochs have brought, in a shuffle that can be resumed.
@@ -304,6 +307,7 @@ impl Intake {
                 Some(piece) => (scan::open(executor, slot.stage, piece, &slot.unwanted_edges()).await, false),
                 None => (Box::new(std::iter::empty()), true),
             },
+            Self::Shared(round) => round.feed(executor).await,
             Self::Waves(_, kept, _) if !kept.is_empty() => {
                 (Box::new(std::mem::take(kept).into_iter().map(|(_, spill_buffer)| spill_buffer.load())), false)
             }

@@ -39,6 +39,11 @@ impl Machines {
         self.places[to].1 % count == self.places[from].1 % count
     }
 
+    /// All workers, machine by machine.
+    pub fn listed(&self) -> Vec<Rank> {
+        self.workers.concat()
+    }
+
     pub fn most_neighbours(&self) -> usize {
         self.workers.iter().map(Vec::len).max().unwrap_or(1)
     }

@@ -11,6 +11,7 @@
 //!   A stream's rows may begin it early, in `ahead`. `fixed_columns` sends only once what is the same in every version,
 //!   and `differences` only what has changed of the rest.
 //!   `urgency` has a long step end for a job of an older version. `outline` has what all versions know of a stage.
+//!   By `sharing`, a worker runs rows of another that is behind.
 //! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
 //!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
@@ -51,6 +52,7 @@ mod rehearsal;
 mod relay;
 mod restore;
 mod scan;
+mod sharing;
 mod sink;
 mod skipping;
 mod spill;
@@ -146,6 +148,7 @@ pub struct Executor {
     fetches: Fetches,
     sinks: Sinks,
     skippers: skipping::Skippers,
+    sharing: sharing::Sharing,
     /// For each stage, the newest version that it has finished here.
     finished: Vec<Shared<Version>>,
     /// Whether the work before the loop is done.
@@ -244,6 +247,7 @@ impl Executor {
             tables: Tables::new(&topology),
             sinks: Sinks::new(&topology, &start, host.runtime.threads()),
             skippers: skipping::Skippers::new(&plan, memory),
+            sharing: sharing::Sharing::new(&topology, &start),
             finished: plan.stages.iter().map(|_| Shared::new(start.first - 1)).collect(),
             is_prepared: Shared::default(),
             pinned: Mutex::new(if may_use_cache { memory.cache.pin(&plan, &start) } else { Pinned::default() }),
@@ -365,7 +369,8 @@ impl Executor {
             (Body::Merged(edge, merged), _) => self.deliver_merged(edge, from, merged),
             (Body::Checkpoint { version, checkpoints }, Some(loop_end)) => {
                 loop_end.ledger().update(|ledger| ledger.checkpoint(version, checkpoints));
-                Ok(())
+                let is_miscounted = loop_end.ledger().peek(|ledger| ledger.is_miscounted(version));
+                if is_miscounted { Err(Fault::garbled(baton_protocol::sharing::MISCOUNTED)) } else { Ok(()) }
             }
             (Body::Checkpoint { version, checkpoints: checkpoint }, None) => self.merge_checkpoint(version, checkpoint),
             (Body::Sink { version, sink, step }, _) => sink::receive(self, from, version, sink, step),
@@ -385,6 +390,7 @@ impl Executor {
                 loop_end.notice(from);
                 Ok(())
             }
+            (Body::Share { version, stage, lot, step }, _) => self.receive_share(from, (version, stage, lot), step),
             (Body::Forward(forward), _) => self.forward(from, forward),
             (Body::Stop, _) => return self.stop_row(),
             (Body::Fault { .. } | Body::Obstacle(_) | Body::Hindrance(_) | Body::Notice, None) => {

@@ -25,7 +25,7 @@ use super::{
     effort::Purpose,
     fetch,
     lane::{self, Feed, Intake, Slot},
-    skipping, splits,
+    sharing, skipping, splits,
     version::Opened,
 };
 use crate::{
@@ -89,6 +89,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         executor.close(opened, edge).await;
     }
     if version != BEFORE_LOOP {
+        executor.sharing.end_stage(id, version);
         executor.finished[id].update(|finished| *finished = version.max(*finished));
     }
     Ok(())
@@ -191,21 +192,24 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 None if rows.iter().all(|part| part.rows() == 0) => Intake::Feed(Box::new(std::iter::empty())),
                 None => Intake::Feed(Box::new(morsels(rows).flat_map(load))),
             };
+            let is_tied = placement == Placement::Scattered && in_doubt(0).is_none() && wants_same_rows(slot);
+            let round = sharing::begin(slot, &parts, is_tied)?;
+            let shared = |lanes| round.clone().map(|round| (0..lanes).map(|_| Intake::Shared(round.clone())).collect());
             match (placement, in_doubt(0)) {
                 (Placement::Sharded, _) => parts.chunks(1).enumerate().map(one_lane).collect(),
                 (Placement::Scattered, Some(remainder)) => {
                     let lanes = (remainder.rows() / MIN_REDUCING_LANE_ROWS).clamp(1, threads);
-                    shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
+                    shared(lanes).unwrap_or_else(|| shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch))))
                 }
                 (Placement::Scattered, None) if rows > 0 => {
                     let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));
                     let lane_rows = if ranks { MIN_REDUCING_LANE_ROWS } else { MIN_LANE_ROWS };
                     let lanes = (rows / lane_rows).clamp(1, threads);
                     let own = |lane| Intake::Feed(Box::new(morsels(&parts).skip(lane).step_by(lanes).flat_map(load)));
-                    if wants_same_rows(slot) {
+                    if is_tied {
                         (0..lanes).map(own).collect()
                     } else {
-                        shared_by(lanes, morsels(&parts), load)
+                        shared(lanes).unwrap_or_else(|| shared_by(lanes, morsels(&parts), load))
                     }
                 }
                 _ => vec![one_lane((0, &parts))],

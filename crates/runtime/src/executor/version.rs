@@ -138,8 +138,9 @@ impl Opened {
             executor.memory.cache.end_preparation();
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
-            let checkpoint = carried_files::save(self, carried).await?;
+            let mut checkpoint = carried_files::save(self, carried).await?;
             executor.busy_time.end_version();
+            checkpoint.balance = executor.sharing.end_version(version, executor.effort());
             executor.send_checkpoint(version, checkpoint);
         }
         Ok(())

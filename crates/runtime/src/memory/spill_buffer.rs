@@ -1,7 +1,7 @@
 //! Rows at rest. They may move from memory to disk at any time, and whoever has loaded them keeps them until done.
 
 use std::sync::{
-    Arc, Weak,
+    Arc, OnceLock, Weak,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -20,6 +20,8 @@ use crate::message::{Fault, RetryableFailure};
 pub(crate) struct SpillBuffer {
     pub rows: usize,
     pub bytes: usize,
+    /// Given when it is first offered to a second holder. Only its copies have the same.
+    pub name: OnceLock<u128>,
     place: Mutex<Place>,
 }
 
@@ -49,12 +51,12 @@ impl Drop for Counted {
 impl SpillBuffer {
     pub(super) fn in_memory(batch: Batch, bytes: usize, counted: Counted) -> Arc<Self> {
         let (rows, place) = (batch.rows(), Place::Memory { batch, holders: Vec::new(), _counted: counted });
-        Arc::new(Self { rows, bytes, place: Mutex::new(place) })
+        Arc::new(Self { rows, bytes, name: OnceLock::new(), place: Mutex::new(place) })
     }
 
     pub(super) fn on_disk(batch: &Batch, spilled: Box<dyn Spilled>) -> Arc<Self> {
         let place = Place::Disk(spilled.into(), batch.written_bytes());
-        Arc::new(Self { rows: batch.rows(), bytes: batch.bytes(), place: Mutex::new(place) })
+        Arc::new(Self { rows: batch.rows(), bytes: batch.bytes(), name: OnceLock::new(), place: Mutex::new(place) })
     }
 
     /// See [`Batch::written_bytes`]. It is the same wherever the rows are.

@@ -13,6 +13,7 @@ use baton_protocol::{
     message,
     reasons::Reason,
     relay::{Closing, Merged},
+    sharing::{Ask, Grant},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,7 +62,7 @@ impl Message {
     /// the rows of its own channel, and not behind those of other channels or runs.
     pub fn stream(&self, to: Rank) -> u64 {
         let kind = match self.body {
-            Body::Credit(..) | Body::Sink { step: SinkStep::Credit(_), .. } => 1,
+            Body::Credit(..) | Body::Sink { step: SinkStep::Credit(_), .. } | Body::Share { .. } => 1,
             Body::Fetch(_) => 2,
             Body::Sink { step: SinkStep::Shipment(_) | SinkStep::Offers(_), .. } => 3,
             Body::Frames(edge, _) | Body::Closing(edge, _) | Body::Merged(edge, _) => 4 + edge as u64,
@@ -119,6 +120,17 @@ pub enum Body {
     Stop,
     /// To Loop End: the sender stops or drains, and would like to leave the epoch.
     Notice,
+    /// Between the owner and the helper of a lot: which of them runs its pieces in one version.
+    Share { version: Version, stage: StageId, lot: usize, step: ShareStep },
+}
+
+/// What those two say. A source is named by the first version in which its owner has run it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShareStep {
+    /// From the helper, whose copy is of this source.
+    Ask { source: Version, ask: Ask },
+    /// From the owner, with its newest source.
+    Grant { newest: Version, grant: Grant },
 }
 
 impl Body {

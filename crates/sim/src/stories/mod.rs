@@ -56,6 +56,7 @@ mod restored_backup;
 mod reused_addresses;
 mod roll_calls;
 mod runaway_run;
+mod shared_rows;
 mod shifting_witnesses;
 mod silent_fleet;
 mod slow_planning;
@@ -203,6 +204,8 @@ const STORIES: &[(&str, Story)] = &[
     ("cancelled_failure", |cluster, seed| cancelled_failure::story(cluster, seed).boxed()),
     ("rolling_restart", |cluster, seed| standbys::rolling_restart(cluster, seed).boxed()),
     ("stricken_standby", |cluster, seed| standbys::stricken(cluster, seed).boxed()),
+    ("shared_rows", |cluster, seed| shared_rows::story(cluster, seed).boxed()),
+    ("shared_storm", |cluster, seed| shared_rows::in_a_storm(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

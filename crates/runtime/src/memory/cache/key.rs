@@ -36,6 +36,8 @@ pub enum Extent {
     Wave { waves: Digest, shard: usize, wave: usize },
     /// What a stage has worked out about the rows of one of its parts. The digest is of its operators.
     Skipper(Digest, usize),
+    /// Some of another worker's rows, each batch under its own name. The digest says whose, and which lot.
+    Copy(Digest),
 }
 
 /// Names a split of an input.
@@ -114,10 +116,17 @@ impl Key {
         matches!(self.extent, Extent::Column(..))
     }
 
+    pub(crate) fn is_copy(&self) -> bool {
+        matches!(self.extent, Extent::Copy(_))
+    }
+
     /// Whether it can be of use to a later process. A share belongs to one build of its table, and a wave to one run.
-    /// Matches would make too many files, and a skipper has no form on disk.
+    /// Matches would make too many files, a skipper has no form on disk, and a copy's names end with its owner's process.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self.extent, Extent::Share(_) | Extent::Wave { .. } | Extent::Matches(..) | Extent::Skipper(..))
+        !matches!(
+            self.extent,
+            Extent::Share(_) | Extent::Wave { .. } | Extent::Matches(..) | Extent::Skipper(..) | Extent::Copy(_)
+        )
     }
 }
 

@@ -6,10 +6,12 @@
 //! - This file has the entries in memory, and decides which are dropped first; `favourites`, which last. `key` names them.
 //! - `pinned` finds those that fit an epoch's plan, and `columns` admits and counts the columns of inputs.
 //!   `matches` has those that joins have fetched, and `skippers` what the loop has found out about prepared rows.
+//! - `copies` has other workers' rows, which go first of all.
 //! - `superseded` drops what a refresh has replaced.
 //! - `files` has the copies on disk, `format` their bytes, and `writer` the task that writes and removes them.
 
 mod columns;
+mod copies;
 mod favourites;
 mod files;
 mod format;
@@ -75,6 +77,10 @@ pub struct CacheMetrics {
     pub resumed_rows: u64,
     /// The rows whose matches a join has found here, and has not fetched.
     pub reused_matches: u64,
+    /// The rows of other workers that were copied, so that work can move within a version.
+    pub copied_bytes: u64,
+    /// How many of those it has run in their owners' place, once for each version.
+    pub borrowed_rows: u64,
     /// The files that could not be read, or did not hold what their names say.
     pub damaged_files: u64,
 }
@@ -89,6 +95,8 @@ pub(crate) struct Cache {
     pub files: Files,
     pub resumed_rows: AtomicU64,
     reused_matches: AtomicU64,
+    copied_bytes: AtomicU64,
+    pub borrowed_rows: AtomicU64,
 }
 
 #[derive(Default)]
@@ -118,6 +126,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_older(&self, clock: u64) -> bool {
+        self.last_use < clock && !self.is_favourite
+    }
+
     /// Whether dropping it would free nothing.
     fn is_in_use(&self, key: &Key) -> bool {
         let first = self.parts.first().and_then(|part| part.spill_buffers.first());
@@ -126,7 +138,8 @@ impl Entry {
                 first.and_then(|first| first.batch()).is_some_and(|it| it.column(0).is_shared())
             }
             Extent::Wave { .. } => first.is_some_and(|first| Arc::strong_count(first) > 1),
-            Extent::Skipper(..) => return false,
+            // A version holds a copy only for moments, but versions may follow each other without a gap.
+            Extent::Skipper(..) | Extent::Copy(_) => return false,
             _ => false,
         };
         has_shared_rows || self.parts.iter().any(|part| Arc::strong_count(part) > 1)
@@ -141,6 +154,8 @@ impl Cache {
             sharings: Mutex::default(),
             resumed_rows: 0.into(),
             reused_matches: 0.into(),
+            copied_bytes: 0.into(),
+            borrowed_rows: 0.into(),
             columns: Columns::new(budgets.column_bytes.unwrap_or(table_bytes)),
             files: Files::new(host, budgets.disk_bytes.unwrap_or(memory_bytes.saturating_mul(4)), memory_bytes),
         }
@@ -216,11 +231,12 @@ impl Cache {
         entries.evict(|_, entry| entry.last_use <= clock).is_some()
     }
 
-    /// The same, among the entries that pass the test and that the newest work before a loop has no use for. Favourites stay.
+    /// The same, among the entries that pass the test and that the newest work before a loop has no use for. Favourites stay,
+    /// and copies go however new they are.
     pub fn evict_older(&self, may_go: impl Fn(&Key) -> bool) -> bool {
         let mut entries = self.entries.lock();
         let clock = entries.clock;
-        entries.evict(|key, entry| entry.last_use < clock && !entry.is_favourite && may_go(key)).is_some()
+        entries.evict(|key, entry| (entry.is_older(clock) || key.is_copy()) && may_go(key)).is_some()
     }
 
     /// An epoch of this run has ended. Its tables were in use until now, so they are not the first to make room before the next.
@@ -267,7 +283,17 @@ impl Cache {
         let unwritten_entries = self.entries.lock().unwritten.len() as u64;
         let (scanned, column_bytes) = self.columns.figures();
         let (resumed_rows, reused_matches) = (self.resumed_rows.load(Relaxed), self.reused_matches.load(Relaxed));
-        CacheMetrics { scanned, column_bytes, unwritten_entries, resumed_rows, reused_matches, ..self.files.metrics() }
+        let (copied_bytes, borrowed_rows) = (self.copied_bytes.load(Relaxed), self.borrowed_rows.load(Relaxed));
+        CacheMetrics {
+            scanned,
+            column_bytes,
+            unwritten_entries,
+            resumed_rows,
+            reused_matches,
+            copied_bytes,
+            borrowed_rows,
+            ..self.files.metrics()
+        }
     }
 }
 
@@ -283,7 +309,7 @@ impl Entries {
         // The lock is held meanwhile, and to see whether an entry is in use costs several cache misses.
         let mut oldest = None;
         for (key, entry) in &self.by_key {
-            let rank = (entry.last_use > self.clock, entry.is_favourite, entry.last_use, worth(key));
+            let rank = (!key.is_copy(), entry.last_use > self.clock, entry.is_favourite, entry.last_use, worth(key));
             if oldest.is_none_or(|(least, _)| rank < least) && may_go(key, entry) && !entry.is_in_use(key) {
                 oldest = Some((rank, *key));
             }

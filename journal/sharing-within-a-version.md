@@ -1,0 +1,64 @@
+# Work that moves within a version
+
+## The problem
+
+Each version waits for its slowest worker. On 50 machines the busiest worker of `logistic` took 373 ms where the mean one took 122, and an iteration 436 ms.
+[The record](what-a-version-waits-for.md) shows that the slowest changes too often for rows to follow: after a move for speed another machine was the slowest, and the pace was the same.
+
+**The roofline** is the mean busy time, plus the markers' round of 10 to 30 ms. With one worker at a part *s* of the usual speed and *K* helpers, a version takes (1 + *K*) / (*s* + *K*) of its calm time:
+1.15 for a third of the speed and four helpers, and 1.11 with six. That worker must then give away 62% of its rows.
+
+## The design
+
+A stage's rows in one version are **pieces**, of a batch each. They are in six **lots**, and each lot has a **helper** on another machine. The protocol is `protocol/sharing.rs`.
+
+- **The owner is the only arbiter.** It takes pieces from the end of its lots. A helper asks when a sixteenth of its own pieces is left, so the answer is there before it runs dry.
+  The owner grants a seventh of what it is behind, from the front. The helper runs those in its own lanes, so their results are in its own stream before its own `Close`. No marker changes, and nothing is merged afterwards.
+- **No new recovery.** A lost word or a death ends the epoch, as for any message. An owner answers from its network thread, whatever its lanes wait for, so no worker waits for another's progress.
+  When a lot runs out, its owner says so unasked. Otherwise the slowest worker would end each version with a question to six others, of which one may have no core just then.
+- **A breach is never an answer.** Each `Checkpoint` brings a sum over the names of the pieces that its worker has run, less those that it owns. A version whose sum is not zero is never complete, and ends the epoch.
+  It is in `Checkpoint` and not in `Close`, as nothing is shown before it is saved, and hubs already merge those: 8 bytes, and no work for relays.
+- **Skipping needs no rule of its own.** What is shared is whatever the owner would run: its table, or its rows in doubt. It always adds its own settled groups, and a helper knows nothing of boxes.
+- **Copies are named by batch, and not by split.** Two builds of one split have the same rows in other batches, so only whole splits could be granted, and a worker has about 16. A batch gets a name once, which its copies keep.
+  A later epoch or run finds them. They are never spilled, written or reported to the coordinator, and any other use of the memory drops them first.
+- **Which stages.** All that scan a scattered prepared table, unless their lanes have numbered their rows, or two scans must meet on one worker (`sharing/ties.rs`).
+
+Considered, and not built:
+
+| | why not |
+| --- | --- |
+| A box for each lot on each holder | Passes are a third of a cold `calibrate`, and would be made twice. A lot could only be granted whole. |
+| Both holders work from opposite ends without asking | They overlap, so receivers would have to hold rows until `Close`, and relays could not merge. |
+| Helpers on the same machine | Cheap to copy, but on the fleet whole machines were slow: 229 and 181 ms on the slowest two, against 111 on the median one. |
+
+## When to copy: the first rule lost on the fleet
+
+A copy costs its owner about two evaluations of its rows, and the helper as much. The helper decodes only when its thread is idle, which paces its requests. The owner encodes at once, or the one that most needs help would never get to it.
+
+**First rule: every worker that waits for a fifth of the loop copies an eighth of each of four others.** On one host that was right. On 400 workers with 10 billion claims, in one run:
+
+| `logistic` | without | while it copies: versions 1 to 30 | from version 80 on |
+| --- | --- | --- | --- |
+| an iteration, ms | 436 | **650** | **185** |
+
+The steady pace is 0.42 of the other, and threads are busy for 70% of it. But it copied 188 GB, and two moves for speed came in between. My wrong guesses: that a row has 14 bytes, where it has 32;
+that idle cores make a copy free, where the network is the dear thing and a starved machine pays most for it; and that half of the rows is enough, where machines were three times as slow.
+
+**Second rule: a helper copies what its owner has been behind by,** twice within four versions, and only if that owner is busy for half of the loop. That may be all of its rows. A slow worker is never ahead, so it receives nothing.
+Need alone would lose the beginning of every new spell of slowness. So a helper that waits for a third of the loop also **insures** half of its lot, for as long as chunks arrive quickly enough to finish within five iterations.
+With links of 200 Mbit/s that stops after the first chunks: 237 MB were copied, against 1,116 MB over loopback.
+
+## What stands in the way
+
+- **`calibrate` on a fleet gains nothing:** 105 and 143 ms an iteration, against 121 and 143, with the first rule. A mean worker is busy for 25 ms and the busiest for 117. Its 17 stages follow each other over all workers,
+  and on a starved machine their fixed costs count, which no helper can take. Such a machine must be left out. Passes over a box are not shared either.
+- **A starved machine gives its rows away slowly.** All of them must pass its own network. A [standby](standbys.md) can read them from the source instead, so moves for speed stay. They act on the slowness that sharing leaves.
+- **Half of the project's workflows scan a sharded table,** as `rings` and `kmeans` do. A lane there has one shard and remembers its keys, so only a whole lane could move. They gain nothing.
+- **A death is no cheaper.** Copies are parts of splits, so the next epoch reads the dead worker's as before.
+
+## How it was checked
+
+- The model (`protocol/sharing/tests.rs`) runs up to nine workers in any order of steps and words, with deaths, with a worker that only answers, and with forged grants, which the balance must show.
+- The simulator's stories `shared_rows` and `shared_storm` run the real workers. Two planted bugs run a piece twice, and never. Each fails 24 seeds of 24: the balance ends an epoch that nothing else could.
+- `tests/faults/test_shared_rows.py` checks every version against DuckDB while a slow worker and a helper die.
+- Sixty workflows gave the same digest with `BATON_SHARING=always` and a starved worker as with `never`. Twelve of them had borrowed rows.
