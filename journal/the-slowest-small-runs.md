@@ -27,6 +27,31 @@ To send a late *submission* to a second worker would be safe, but under overload
 
 A shorter timeout for elections was rejected. etcd's followers refuse to vote within it, so nothing else is faster, but half of it would gain only 0.65 s, and leaders on starved hosts would be unseated.
 
+## On 400 workers
+
+A day of 271 s at 213682da, which has the pulse but none of the other changes, gave small runs 3.3 at the median and 12.6 at the 99th percentile. Workers were 37% busy. Eight of the twelve slowest came between 22 and 46 s, while a giant loaded and a machine died.
+At the median a run took 0.8 s to be accepted and 0.5 s more to begin. Confirming one record took 0.15 s of that, probably in the network's queues. **Neither is mended.**
+
+| its machine had run | runs | its epoch, against its whole time alone: median | 90th percentile |
+| --- | --- | --- | --- |
+| the same job | 281 | 1.6 | 3.6 |
+| another over the same day | 177 | 2.1 | 6.0 |
+| none over that day | 165 | 2.5 | 7.2 |
+
+There were only nine days, so each was read by 18 machines. One other small run on the machine cost nothing, and two or more cost 0.4.
+The scheduler charged a warm run for holding up each longer run by its whole time, including the preparing that it is spared. So as medium runs came and went, they drove it from one cold machine to the next.
+
+The same arrivals and durations were replayed through the scheduler alone, without deaths or slow machines:
+
+| a brief run is charged | same job | same day | cold | beside two or more |
+| --- | --- | --- | --- | --- |
+| its whole time | 348 | 192 | 101 | 41 |
+| only what it really takes | 538 | 45 | 58 | 102, and a burst piles up |
+| **that, but only against longer runs** | 537 | 46 | 58 | 53 |
+
+By the first table that gains about a tenth of an epoch at the median, and nearly halves the cold runs. **No fleet has shown it, and it will not reach 3.**
+Narrower placements for medium runs under load were not tried: tables are shared only at one width, so they would have been read again from a store that was already the limit.
+
 ## Giants wait for memory that nobody uses
 
 A run was guessed to need 48 bytes a row, for as long as it ran. On 400 workers and 10 billion claims that is 1.2 to 1.3 GB of each worker's 2.3, so no two different giants ran together.

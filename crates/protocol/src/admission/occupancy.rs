@@ -124,7 +124,7 @@ impl<'a> Occupancy<'a> {
 
     /// The placement with room on which the least time is lost, by this run and by others; or else the emptiest.
     pub fn choose(&self, demand: &Demand, is_cached: impl Fn(&Digest) -> bool) -> Choice {
-        let own = self.analysts.get(&demand.analyst);
+        let (own, is_brief) = (self.analysts.get(&demand.analyst), demand.is_brief());
         let rate = |positions: Vec<usize>| {
             let placement = Vec::from_iter(positions.iter().map(|&position| self.members[position].name.clone()));
             let (keys, threads) = (cache_keys(demand, &placement), self.threads(&positions));
@@ -152,7 +152,11 @@ impl<'a> Occupancy<'a> {
                 // Squared, as a run goes at the pace of its slowest worker.
                 // A slow worker does not slow down what it is spared, and must not drive a run from its tables for that.
                 let undue = spared * (self.workers[position].slowness - FAST) as f64;
-                cost += (self.cost(position, seconds, warming) - undue).powi(2);
+                // Nor does a brief run hold longer ones up for that time. They come and go, and would drive it from one
+                // cold machine to the next.
+                let Worker { runs, slowness, .. } = &self.workers[position];
+                let longer: f64 = runs.iter().filter(|(other, _)| is_brief && *other > seconds).map(|it| it.1).sum();
+                cost += (self.cost(position, seconds, warming) - undue - spared * longer * *slowness as f64).powi(2);
             }
             ((choice.lacks_room.then_some(fullness), cost, cold), choice)
         };

@@ -685,3 +685,22 @@ fn a_run_leaves_its_tables_on_a_slow_worker_only_if_that_repays_making_them_agai
         assert_eq!(hall.worker_group("b").unwrap() == home, stays, "{slowness}");
     }
 }
+
+#[test]
+fn a_brief_run_leaves_its_tables_only_for_several_longer_ones() {
+    for (longer, stays) in [(1, true), (3, false)] {
+        let mut hall = Hall::new(20);
+        hall.submit("a", 1, 1, 2);
+        hall.wait(1);
+        let home = hall.worker_group("a").unwrap();
+        hall.end("a");
+        for id in &["x", "y", "z"][..longer] {
+            hall.submit(id, 2, 10, 2);
+            hall.runs.get_mut(*id).unwrap().0.standing =
+                Standing::Running { placement: home.clone(), is_prepared: true };
+        }
+        hall.wait(1);
+        hall.submit("b", 1, 1, 2);
+        assert_eq!(hall.worker_group("b").unwrap() == home, stays, "{longer}");
+    }
+}
