@@ -20,9 +20,6 @@ use crate::{
 /// About so much is copied at a time for each thread, up to so many. A lane may have to wait for that on both workers.
 const CHUNK_BYTES: usize = 1 << 20;
 const MOST_CHUNK_THREADS: usize = 4;
-/// Rows in doubt are cut into about so many pieces, if each then has so many rows.
-const ENOUGH_PIECES: usize = 32;
-const LEAST_SLICE_ROWS: usize = 4096;
 /// A larger batch is not copied.
 const MOST_PIECE_BYTES: usize = 8 << 20;
 
@@ -59,7 +56,6 @@ pub(super) struct Lots {
 pub(super) enum Piece {
     AtRest(Arc<SpillBuffer>),
     InDoubt(Arc<Remainder>, usize),
-    Slice(Batch),
 }
 
 impl Piece {
@@ -67,7 +63,6 @@ impl Piece {
         match self {
             Self::AtRest(buffer) => buffer.load(),
             Self::InDoubt(remainder, position) => Ok(remainder.batch(*position)),
-            Self::Slice(batch) => Ok(batch.clone()),
         }
     }
 }
@@ -102,27 +97,15 @@ impl Newest {
                     let parts = executor.tables.peek(*table, self.version);
                     parts.iter().flat_map(|part| &part.spill_buffers).cloned().map(Piece::AtRest).collect()
                 }
-                (Rows::InDoubt(rows), _) => in_doubt(rows),
+                (Rows::InDoubt(rows), _) => {
+                    (0..rows.batch_count()).map(|at| Piece::InDoubt(rows.clone(), at)).collect()
+                }
                 _ => return None,
             };
             self.lots = Some(Arc::new(Lots::new(executor, stage, self.source, pieces)));
         }
         self.lots.clone()
     }
-}
-
-/// Rows in doubt are few and dear, and may be in too few batches to be shared out evenly.
-fn in_doubt(rows: &Arc<Remainder>) -> Vec<Piece> {
-    let positions = 0..rows.batch_count();
-    if positions.len() >= ENOUGH_PIECES {
-        return positions.map(|position| Piece::InDoubt(rows.clone(), position)).collect();
-    }
-    let most_rows = rows.rows().div_ceil(ENOUGH_PIECES).max(LEAST_SLICE_ROWS);
-    let cut = |batch: Batch| {
-        let (rows, step) = (batch.rows(), batch.rows().div_ceil(batch.rows().div_ceil(most_rows).max(1)).max(1));
-        (0..rows).step_by(step).map(move |first| Piece::Slice(batch.slice(first, step.min(rows - first))))
-    };
-    positions.map(|position| rows.batch(position)).flat_map(cut).collect()
 }
 
 impl Lots {
