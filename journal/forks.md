@@ -92,3 +92,9 @@ than its neighbours, and saves its own 320,000 rows.
 - Teams were first chosen by the loops' estimated work. A sweep over a model's predictions then had each team evaluate the model for seconds, to speed up loops of 70 ms. They now go by what is spared.
 - A carried table that is new in a fork was at first saved like any other, by its changes. No checkpoint then has its `start` rows, and the first failure would lose them. Such a fork's first version is a snapshot.
 - A run with a stream first kept only its newest snapshot. A preview of the very version that has a snapshot needs the one before, and was refused once old batches were gone.
+
+## A parent that goes on
+
+A fork read its parent's record, compiled its workflow, and then read the checkpoint that the record named. A running parent had sometimes replaced that by then, and the fork failed with "none has a copy".
+It is now made once more if the parent has saved meanwhile, with the parent's files pinned as for a backup. To pin at once would cost every fork and preview two writes to the catalog.
+The simulator's story `racing_fork` failed on all 12 seeds before.

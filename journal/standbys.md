@@ -83,7 +83,8 @@ So on N machines the loop loses 3.2/(N-1) s if all read, 0.6 s if the giver copi
 Both use only the time that the loop leaves idle; the reading for its first 3 s, as a leaver cannot wait for ever. If the leaver is killed first, the next epoch has the standby's workers and layout, and all read what is left.
 A planned stop is then a death of which a part has been paid for in idle time.
 
-Three cases only copy, ahead of the loop: shards, which all would have to scan for; splits with under 32 MiB of input in all; and a reading that would need whole tables built again. So does a second standby, in case the source has failed the first.
+Three cases only copy, ahead of the loop: shards, which all would have to scan for; splits with under 32 MiB of input in all; and a second standby, in case the source has failed the first.
+If reading would need whole tables built again, as after an eviction, the copy gets 2 s alone; and it stays alone if those have more input than the splits.
 
 | option | why not |
 | --- | --- |
@@ -117,3 +118,20 @@ On 400 workers of 50 machines `logistic` prepared for 9 s from cached columns, w
 The 30 splits of `providers` had gone to the first 30 workers by name, which were on four machines. Each of those broadcast 1.28 GB through its one link. Equal workers now take turns machine by machine, so no machine sends more than 160 MB. One host cannot time this.
 
 The other 38 s of the cold load were the store's. One machine, which lost 45 to 69% of its time to its host, had under 5% of it idle throughout. In the last 8 s its part of the store took 44% of its cores, and the median machine's 1%.
+
+## A machine that stays slow
+
+On the full-size fleet five machines of 50 were two to three times as busy as the median, and stayed so for minutes. That was not so on the fleet where moves had gained nothing.
+We chose shares by the first 12 versions of each epoch in its record, and played them on the rest. The figures are the busiest worker of a version, in ms, if time is in proportion to rows.
+
+| | as it was | by each worker's speed | by its machine's | without the slowest five |
+| --- | --- | --- | --- | --- |
+| `logistic`, two epochs | 406; 366 | 326; 269 | 284; 265 | 363; 285 |
+| `calibrate`, warm; cold | 133; 151 | 95; 106 | 93; 103 | 116; 138 |
+
+The 12 versions themselves promised 38 to 60%, and the later ones gave 28 to 32%. So a move must promise 20%, and the workers of a machine now have one speed, unless one is twice as slow as the others.
+
+Time is not in proportion to rows, though. A version of `calibrate` has 17 stages, and all wait for a starved machine at each, however few rows it has. So a machine at 60% or less is **left out**, if the loop's waiting is four times what its work adds to the others'.
+The rest still get shares by speed. At most an eighth goes at a time, never the coordinator's machine, and only while the others have room. Nothing measures it while it is out, so it is tried again after 60 s, then 120 s, and so on.
+
+Starved `rings` on 8 machines took 1.73 times its calm run with the stricter rule for shares alone, which made no move, and 1.48 with this one (one run each; 1.56 and 1.62 with the first rule). No fleet has timed it.

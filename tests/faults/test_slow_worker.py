@@ -118,3 +118,23 @@ def test_the_list_of_workers_names_the_slow_one(tmp_path):
         speed, load, resident = map(int, re.search(r"(\d+)% +(\d+)% +(\d+)/1024 MiB", row).groups())
         assert speed < 65 and load == 0 and 0 < resident < 1024
         wait_for("it to recover", lambda: not is_named())
+
+
+def test_a_wide_run_leaves_a_machine_out_that_all_others_wait_for(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "endless.yaml"
+    write_data(data, {"sales/": f"SELECT i AS id, i * 37 % 10007 AS cents FROM range({3 * ROWS}) t(i)"})
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    with Fleet(tmp_path, 8, members=1, threads=4, BATON_STRATEGY="shuffle", BATON_REPLAN="never") as fleet:
+        run = fleet.submit(workflow, data)
+        status = fleet.wait_for_version(run, 1)
+        slow = next(worker for worker in fleet.workers if worker.name != status["coordinator"])
+        fleet.addresses = fleet.worker(status["coordinator"]).address
+        with slowed(slow.process.pid):
+            moved = fleet.wait_for_status(run, "a group without it", lambda now: slow.name not in now["workers"])
+            assert len(moved["workers"]) == 7 and not fleet.logged("cause=Lost")
+            assert slow.name not in fleet.wait_for_version(run, moved["saved_version"] + 10)["workers"]
+            fleet.command("cancel", run)
+        saved = fleet.status(run)["saved_version"]
+        fleet.command("results", run, "--out", tmp_path / "got", check=False)
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
+    oracle.compare(tmp_path / "want", tmp_path / "got")

@@ -26,6 +26,8 @@ struct Pool {
     held_back: BTreeMap<(usize, Rank), Vec<(usize, Piece)>>,
     /// By rank, how many splits it was dealt to read from the source.
     to_read: Vec<usize>,
+    /// The size of all splits that are scanned, from the source or not.
+    scanned_bytes: u64,
     /// By rank, if rows stay where they are read.
     shares: Option<Vec<Share>>,
 }
@@ -61,6 +63,7 @@ impl SplitPool {
         let Assignment { splits, waves, stays } = assignment;
         let owners =
             Vec::from_iter(splits.iter().map(|split| (split.rank, split.in_tables.clone(), split.split.bytes())));
+        let scanned_bytes = splits.iter().filter(|it| it.kept_in.len() < wanted).map(|it| it.split.bytes()).sum();
         let mut lists = BTreeMap::<(usize, Rank), (Vec<Piece>, Vec<(usize, Piece)>)>::new();
         for (position, split) in splits.into_iter().enumerate().filter(|(_, split)| split.kept_in.len() < wanted) {
             let (cached, uncached) = lists.entry((split.wave, split.rank)).or_default();
@@ -87,7 +90,7 @@ impl SplitPool {
             }
         }
         let (is_holding_back, shares) = (!held_back.is_empty(), stays.then(|| shares(start, &owners)));
-        self.0.lock().insert(stage, Pool { splits: owners, held_back, to_read, shares });
+        self.0.lock().insert(stage, Pool { splits: owners, held_back, to_read, scanned_bytes, shares });
         is_holding_back
     }
 
@@ -101,6 +104,11 @@ impl SplitPool {
         let pools = self.0.lock();
         let counts = pools.values().flat_map(|pool| &pool.to_read).copied();
         (counts.clone().sum(), counts.max().unwrap_or(0))
+    }
+
+    /// How much input all stages scan.
+    pub fn scanned_bytes(&self) -> u64 {
+        self.0.lock().values().map(|pool| pool.scanned_bytes).sum()
     }
 
     /// Each split is given out once. A worker is told that a wave has no more only when none of its own is left.
@@ -174,6 +182,7 @@ mod tests {
             splits: (0..3 * each).map(|split| (split / each, Vec::new(), 1)).collect(),
             held_back: [((0, 0), (0..held_back).map(|split| (split, Piece::EndOfWave)).collect())].into(),
             to_read: Vec::new(),
+            scanned_bytes: 0,
             shares: stays.then(|| (0..3).map(share).collect()),
         };
         while pool.take(0, 1).is_some() | pool.take(0, 2).is_some() {}

@@ -577,3 +577,8 @@ fn a_standby_that_fails_or_whose_coordinator_is_deposed_harms_no_run() {
         assert!(summary.counts.contains_key(what), "no {what}:\n{summary}");
     }
 }
+
+#[test]
+fn a_fork_outlasts_the_checkpoint_that_it_began_with() {
+    check("racing_fork", 12, ("forks of a run that saved meanwhile", 6));
+}

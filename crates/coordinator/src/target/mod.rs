@@ -15,7 +15,7 @@ mod shortage;
 mod speeds;
 mod standby;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{copies::Member, layout::Layout};
 use baton_runtime::{Executor, RetryableFailure};
@@ -44,6 +44,8 @@ const LEAST_AGE_ALONE: Duration = Duration::from_secs(5);
 const ASKING_GAP_ALONE: Duration = Duration::from_secs(1);
 /// The wait after a standby has failed doubles, at most so many times.
 const MOST_DOUBLINGS: u32 = 7;
+/// A worker that was left out for being slow is tried again after this, which doubles each time.
+const FIRST_ABSENCE: Duration = Duration::from_secs(60);
 
 /// What a coordinator carries from one epoch of a run to the next.
 #[derive(Default)]
@@ -60,6 +62,8 @@ struct Known {
     evens_out: bool,
     speeds: Speeds,
     moves_for_speed: u32,
+    /// The workers that were left out for being slow: when, and for how long.
+    left_out: BTreeMap<String, (Instant, Duration)>,
     /// The longest that the work before the loop has taken. A later epoch may have found all its tables made.
     preparation: Duration,
     has_lacked_room: bool,
@@ -92,6 +96,15 @@ impl Course {
     pub fn for_recovery(&self) -> (Arc<Keepers>, bool) {
         let known = self.0.lock();
         (known.keepers.clone(), known.evens_out)
+    }
+
+    /// One that a recovery has had to take back stays.
+    fn block_slow_workers(&self, blocklist: &mut Blocklist, at_work: &[String]) {
+        for (name, (since, absence)) in &self.0.lock().left_out {
+            if since.elapsed() < *absence && !at_work.contains(name) {
+                blocklist.block(name);
+            }
+        }
     }
 
     /// An epoch has ended, and another may follow.
@@ -170,7 +183,8 @@ impl Steering<'_> {
             let may_measure = leavers.is_empty() && record.layout.is_fine() && !start.is_tight;
             let has_measured = may_measure && pace.look(&self, began.elapsed()).await;
 
-            let width = Width::exactly(Width::of(fleet, &record, self.setting.submission).wanted);
+            let Width { enough, wanted } = Width::of(fleet, &record, self.setting.submission);
+            let width = Width::exactly(wanted);
             let is_short = workers < width.wanted.min(fleet.known().len()) || self.loop_end.shortage.lock().is_some();
             let is_due = match watch.is_on_one_machine {
                 true => began.elapsed() >= LEAST_AGE_ALONE && asked_at.elapsed() >= ASKING_GAP_ALONE,
@@ -182,9 +196,12 @@ impl Steering<'_> {
             let mut available = None;
             if is_due || must_ask {
                 let (service, submission) = (&lease.service, self.setting.submission);
+                let mut blocklist = setbacks.blocklist.clone();
+                if workers >= enough + leavers.len() {
+                    self.course.block_slow_workers(&mut blocklist, &record.workers);
+                }
                 let now =
-                    worker_group::gather(service, &record.workers, width, submission, &setbacks.blocklist, Leavers::Go);
-                let now = now.await;
+                    worker_group::gather(service, &record.workers, width, submission, &blocklist, Leavers::Go).await;
                 if is_due && watch.note(fleet, self.loop_end, &now, workers < width.wanted).await.is_break() {
                     return;
                 }
@@ -266,8 +283,13 @@ impl Steering<'_> {
         }
     }
 
-    fn aim_at(&self, Candidate { record, .. }: &Candidate, prepared: Option<Keepers>) {
+    fn aim_at(&self, Candidate { record, left_out, .. }: &Candidate, prepared: Option<Keepers>) {
         let (known, is_prepared) = (&mut *self.course.0.lock(), prepared.is_some());
+        for name in left_out {
+            let absence = known.left_out.get(name).map_or(FIRST_ABSENCE, |(_, before)| before.saturating_mul(2));
+            known.left_out.insert(name.clone(), (Instant::now(), absence));
+            tracing::info!(run = record.run.id, worker = name, ?absence, "a slow worker is left out");
+        }
         let evens_out = !is_prepared && self.loop_end.leavers.peek(|leavers| leavers.is_empty());
         known.target =
             Some(Target { workers: record.workers.clone(), layout: record.layout.clone(), is_prepared, evens_out });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_runtime::{Effort, fan_out};
 use tokio::time::Instant;
 
-use super::{Steering, shares::Rows};
+use super::{Steering, shares::Rows, speeds};
 use crate::start;
 
 /// A stretch has at least so many versions.
@@ -73,8 +73,10 @@ impl Pace {
         let rows = Rows::of(executor, &loop_end.split_pool);
         let shares = rows.shares(newest.len(), &rows.present_deal(), &start.owners);
         let seconds = |rank: usize| newest[rank].per_version_since(older[rank]);
-        let telling = (0..newest.len()).filter(|&rank| rows.is_telling(shares[rank]));
-        let costs = telling.map(|rank| (&*start.worker_group[rank].name, seconds(rank) / rows.load(shares[rank])));
+        let telling = Vec::from_iter((0..newest.len()).filter(|&rank| rows.is_telling(shares[rank])));
+        let cost = |&rank: &usize| (&*start.worker_group[rank].machine, seconds(rank) / rows.load(shares[rank]));
+        let costs = speeds::pooled(&Vec::from_iter(telling.iter().map(cost)));
+        let costs = telling.iter().map(|&rank| &*start.worker_group[rank].name).zip(costs);
         let Some(seconds_for_all) = course.0.lock().speeds.measure(&Vec::from_iter(costs)) else { return false };
         let mut one_off = Vec::from_iter((0..newest.len()).map(|rank| newest[rank].seconds_beyond(seconds(rank))));
         let one_off = Duration::from_secs_f64(*one_off.select_nth_unstable_by(newest.len() / 2, f64::total_cmp).1);

@@ -11,13 +11,20 @@ use super::{
     policy::Prospect,
     shares::{Deal, Rows, Share},
 };
-use crate::{sharding, worker_group::names};
+use crate::{
+    sharding,
+    worker_group::{Width, names},
+};
 
 /// About how fast one worker gives its rows to others.
 const COPY_BYTES_PER_SECOND: f64 = 500e6;
 
 /// On a noisy fleet the newest versions promise up to this much from shares that follow speed, and the next ones give nothing.
 const LEAST_RELIEF_BY_SPEED: f64 = 0.2;
+/// Slow machines are left out if the loop waits for so many times longer than their work would take the others.
+const WAITING_MARGIN: f64 = 4.0;
+/// At most one worker in so many is left out at a time.
+const LEFT_OUT_DIVISOR: usize = 8;
 
 /// An epoch that could follow the present one.
 pub(super) struct Candidate<'a> {
@@ -27,6 +34,10 @@ pub(super) struct Candidate<'a> {
     pub rows: Rows<'a>,
     pub deal: Deal,
     pub prospect: Prospect,
+    /// The workers that it does without for being slow.
+    pub left_out: Vec<String>,
+    /// The seconds for which a version keeps the slowest worker busy: now, and then.
+    busiest: [f64; 2],
 }
 
 impl<'a> Steering<'a> {
@@ -38,9 +49,36 @@ impl<'a> Steering<'a> {
         stretch: Option<&Stretch>,
     ) -> Candidate<'a> {
         let is_same_group = names(worker_group) == names(&self.executor.start.worker_group);
-        let by_speed = is_same_group.then(|| self.with_shares(worker_group, iteration, stretch, true));
-        let by_speed = by_speed.filter(|it| it.prospect.relief >= LEAST_RELIEF_BY_SPEED);
-        by_speed.unwrap_or_else(|| self.with_shares(worker_group, iteration, stretch, false))
+        let by_speed = |group: &[Member]| {
+            Some(self.with_shares(group, iteration, stretch, true))
+                .filter(|it| it.prospect.relief >= LEAST_RELIEF_BY_SPEED)
+        };
+        let Some(with_all) = is_same_group.then(|| by_speed(worker_group)).flatten() else {
+            return self.with_shares(worker_group, iteration, stretch, false);
+        };
+        // A smaller share spares a machine none of a version's stages and messages, and all others wait for each of those.
+        let waiting = iteration.as_secs_f64() - with_all.busiest[0];
+        let without = self.without_slow_machines(worker_group).and_then(|rest| by_speed(&rest));
+        let is_cheap = |it: &Candidate| WAITING_MARGIN * (it.busiest[1] - with_all.busiest[1]) < waiting;
+        let Some(mut without) = without.filter(|it| it.prospect.may_stand_by && is_cheap(it)) else { return with_all };
+        // The waiting is taken to shrink as the slowest worker's time does.
+        without.prospect.relief = 1.0 - without.busiest[1] / without.busiest[0];
+        without
+    }
+
+    /// The others must have room for their rows, and the coordinator's machine stays.
+    fn without_slow_machines(&self, worker_group: &[Member]) -> Option<Vec<Member>> {
+        let (lease, workers) = (self.setting.lease, worker_group.len());
+        let (fleet, speeds) = (&lease.service.fleet, &self.course.0.lock().speeds);
+        let least =
+            Width::of(fleet, &lease.record(), self.setting.submission).enough.max(workers - workers / LEFT_OUT_DIVISOR);
+        let mut rest = worker_group.to_vec();
+        for machine in speeds.slow_machines(worker_group).into_iter().filter(|machine| *machine != fleet.me.machine) {
+            if rest.iter().filter(|member| member.machine != machine).count() >= least {
+                rest.retain(|member| member.machine != machine);
+            }
+        }
+        (rest.len() < workers).then_some(rest)
     }
 
     fn with_shares(
@@ -103,7 +141,17 @@ impl<'a> Steering<'a> {
             };
         let (workers, lasted) = (worker_group.len(), Duration::ZERO);
         let prospect = Prospect { workers, failures, relief, lasted, cost, may_stand_by };
-        Candidate { record, start, rows, deal, prospect }
+        let absent = before.workers.iter().filter(|name| goes_by_speed && !record.workers.contains(name));
+        let (left_out, seconds_for_all) = (absent.cloned().collect(), stretch.map_or(0.0, |it| it.seconds_for_all));
+        Candidate {
+            record,
+            start,
+            rows,
+            deal,
+            prospect,
+            left_out,
+            busiest: [old_time, new_time].map(|it| it * seconds_for_all),
+        }
     }
 }
 

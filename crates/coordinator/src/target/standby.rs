@@ -7,9 +7,12 @@
 //! It has a fence of its own, which no record has, and opens no version of the loop. So all that it can do is fill caches,
 //! where the next epoch finds the rows as any epoch would. Whatever becomes of it, the running epoch goes on.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use baton_host::Shared;
@@ -26,7 +29,7 @@ use futures::{
     FutureExt,
     future::{join_all, pending},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::shares::{Deal, Rows};
 use crate::{
@@ -39,6 +42,11 @@ use crate::{
     start::{self, Setting},
     work_stealing::SplitPool,
 };
+
+/// Reading may need whole tables that are no longer kept, and all workers would build those. A copy then gets this long alone.
+const HEAD_START: Duration = Duration::from_secs(2);
+/// It stays the only way if more than so many times the splits' own input would be read.
+const MOST_READING: u64 = 2;
 
 /// What has gone wrong, and which of the standby's workers reports it.
 pub(super) type Failure = (Rank, RetryableFailure);
@@ -82,19 +90,20 @@ pub(super) async fn prepare<'a>(
         moving.copy(rows.moved_shards(&start, present.plan.tables_read_in_loop()), true).await;
         let mut has_read = false;
         if are_many && may_read && start.sizing == present.start.sizing {
-            let copying = handover::copy(fleet, &present.start, &start, &splits, Haste::Spare);
-            let reading = async {
-                let fetched = present.plan.stages.iter().flat_map(Stage::fetches).map(|(_, table)| table);
-                moving.copy(rows.moved_shards(&start, fetched), false).await;
-                let work = moving.share_out(&splits);
-                // Or all would scan again for the sake of tables that a copy does without.
-                if builds_whole_tables(&work.0) { Ok(false) } else { moving.run(work).await.map(|()| true) }
-            };
-            has_read = tokio::select! {
-                biased;
-                has_read = reading => has_read?,
-                never = copying.then(|_| pending()) => never,
-            };
+            let fetched = present.plan.stages.iter().flat_map(Stage::fetches).map(|(_, table)| table);
+            moving.copy(rows.moved_shards(&start, fetched), false).await;
+            let (work, copy) =
+                (moving.share_out(&splits), |haste| handover::copy(fleet, &present.start, &start, &splits, haste));
+            has_read = !builds_whole_tables(&work.0)
+                || (split_pool.scanned_bytes() <= MOST_READING * input_bytes
+                    && timeout(HEAD_START, copy(Haste::Urgent)).await.is_err());
+            if has_read {
+                tokio::select! {
+                    biased;
+                    read = moving.run(work) => read?,
+                    never = copy(Haste::Spare).then(|_| pending()) => never,
+                }
+            }
         }
         if !has_read {
             moving.copy(splits, true).await;

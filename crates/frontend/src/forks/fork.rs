@@ -23,6 +23,15 @@ impl Worker {
     /// tables have been computed again.
     pub async fn fork(
         &self,
+        (id, uid): (&str, Option<String>),
+        fork: Fork,
+        quote: Quote,
+    ) -> Result<RunStatus, Refusal> {
+        self.with_files_of(id, || Box::pin(self.try_fork((id, uid.clone()), fork.clone(), quote))).await
+    }
+
+    async fn try_fork(
+        &self,
         (id, mut uid): (&str, Option<String>),
         mut fork: Fork,
         quote: Quote,

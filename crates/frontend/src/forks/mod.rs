@@ -21,6 +21,7 @@ mod fork;
 mod handover;
 mod inherit;
 mod questions;
+mod running_parent;
 mod scratch;
 mod settings;
 mod shape;

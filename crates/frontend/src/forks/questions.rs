@@ -13,6 +13,7 @@ use super::{checkpoints::Wanted, not_saved, scratch::Scratch};
 use crate::Worker;
 
 /// Some queries over the tables of one version.
+#[derive(Clone)]
 pub struct Question {
     /// Left out, the newest that is saved. It may also be the one in which the run has failed.
     pub version: Option<Version>,
@@ -59,7 +60,11 @@ pub struct KeySource {
 
 impl Worker {
     /// Gives the id of a run whose only version has the rows of each query as a sink.
-    pub async fn ask(
+    pub async fn ask(&self, id: &str, question: Question) -> Result<String, Refusal> {
+        self.with_files_of(id, || Box::pin(self.try_ask(id, question.clone()))).await
+    }
+
+    async fn try_ask(
         &self,
         id: &str,
         Question { version, queries, refresh, asker, mut uid }: Question,

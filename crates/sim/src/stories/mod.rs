@@ -47,6 +47,7 @@ mod old_files;
 mod old_records;
 mod old_witness;
 mod outages;
+mod racing_fork;
 mod refusing_disks;
 mod repeated_order;
 mod replaced_witnesses;
@@ -206,6 +207,7 @@ const STORIES: &[(&str, Story)] = &[
     ("stricken_standby", |cluster, seed| standbys::stricken(cluster, seed).boxed()),
     ("shared_rows", |cluster, seed| shared_rows::story(cluster, seed).boxed()),
     ("shared_storm", |cluster, seed| shared_rows::in_a_storm(cluster, seed).boxed()),
+    ("racing_fork", |cluster, seed| racing_fork::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.
