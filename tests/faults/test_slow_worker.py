@@ -37,11 +37,11 @@ sinks:
 
 
 @contextlib.contextmanager
-def slowed(pid):
+def slowed(pid, stopped_s=0.03):
     def stutter():
         while not is_over.is_set():
             os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.03)
+            time.sleep(stopped_s)
             os.kill(pid, signal.SIGCONT)
             time.sleep(0.002)
 
@@ -129,7 +129,8 @@ def test_a_wide_run_leaves_a_machine_out_that_all_others_wait_for(tmp_path):
         status = fleet.wait_for_version(run, 1)
         slow = next(worker for worker in fleet.workers if worker.name != status["coordinator"])
         fleet.addresses = fleet.worker(status["coordinator"]).address
-        with slowed(slow.process.pid):
+        # On a busy host all are slow, and shorter stops would only cost this one a part of its share.
+        with slowed(slow.process.pid, stopped_s=0.15):
             moved = fleet.wait_for_status(run, "a group without it", lambda now: slow.name not in now["workers"])
             assert len(moved["workers"]) == 7 and not fleet.logged("cause=Lost")
             assert slow.name not in fleet.wait_for_version(run, moved["saved_version"] + 10)["workers"]

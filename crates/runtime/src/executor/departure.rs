@@ -53,10 +53,6 @@ impl Executor {
 
     /// Returns once the epoch is over, or has been given enough time since the worker `began` to leave. Gives whether it is over.
     pub async fn stay(&self, began: Instant) -> bool {
-        // No record has its fence, so it would seem to have been replaced. The epoch beside it says how long to stay.
-        if self.start.is_standby {
-            return true;
-        }
         let stay = async {
             sleep_until(began + LEAST_STAY).await;
             while let Ok(Ok(entry)) = timeout(CATALOG_TIMEOUT, self.executors.registry.get(&self.start.run.id)).await
