@@ -135,3 +135,14 @@ Time is not in proportion to rows, though. A version of `calibrate` has 17 stage
 The rest still get shares by speed. At most an eighth goes at a time, never the coordinator's machine, and only while the others have room. Nothing measures it while it is out, so it is tried again after 60 s, then 120 s, and so on.
 
 Starved `rings` on 8 machines took 1.73 times its calm run with the stricter rule for shares alone, which made no move, and 1.48 with this one (one run each; 1.56 and 1.62 with the first rule). No fleet has timed it.
+
+## A run that has not saved yet
+
+On the full-size day `rings` over all claims saved nothing in 260 s and ten epochs. On that loaded fleet its first preparation took 44 s, and each recovery 25 to 27 s, as a lost shard makes all scan again. No first version ended within the 10 to 20 s that it then had.
+Two rules made that worse, and have changed. Neither change was timed.
+
+- An epoch that had just prepared began a standby for eight more workers, beside its first version. After a fruitless epoch a run now grows only once it has completed a version.
+- Two epochs began anew at 12 s of age to do without a leaver, because an earlier leaver had gone after 25 s. That rule now throws away 4 s at most.
+
+**This will not be enough.** A death a minute and a leaver every 8 to 25 s leave no 45 s in a row. The shards need second copies, on disk if need be, so that a loss is a copy and no scan.
+The logs do not show why its three standbys for leavers were not ready after 5 to 16 s. One lost a worker. The others may have waited for a donor that was not prepared yet, or behind shorter runs.

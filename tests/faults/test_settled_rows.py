@@ -107,7 +107,11 @@ def test_the_survivors_of_a_death_keep_their_boxes_and_run_the_rows_that_they_ga
 
 
 def test_a_newcomer_settles_its_rows_before_the_loop_has_to_wait_for_it(data, tmp_path):
-    with Fleet(tmp_path, 4, members=1, threads=1, **SETTINGS) as fleet:
+    # With one split each, none is stolen, and the leaver's goes to the newcomer alone.
+    third = sum(file.stat().st_size for file in (data / "sales").iterdir()) // 3
+    with Fleet(
+        tmp_path, 4, members=1, threads=1, **SETTINGS | {"BATON_SPLIT_BYTES": f"{third // 1024 + 32}KiB"}
+    ) as fleet:
         (workflow := tmp_path / "workflow.yaml").write_text(text(iterations=1_000_000))
         run = fleet.command("submit", workflow, "--data", data, "--workers", 3).stdout.strip()
         status = fleet.wait_for_status(run, "the second plan", lambda status: status["epoch"] > 1)

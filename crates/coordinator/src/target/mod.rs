@@ -229,9 +229,10 @@ impl Steering<'_> {
                 uneven_since = uneven_since.or(earlier).filter(|_| is_uneven);
             }
             let lasted = uneven_since.map(|since| since.elapsed()).unwrap_or_default();
-            // The wait for an epoch's first batch shows nothing that other workers would shorten.
-            let is_idle = complete < start.first && leavers.is_empty() && self.loop_end.batches.absent.lock().is_some();
-            let iteration = iteration.filter(|_| !is_idle);
+            // The wait for an epoch's first batch shows nothing that other workers would shorten. And a run whose last epoch has
+            // saved nothing must spend nothing on growing before this one has got somewhere.
+            let must_wait = self.loop_end.batches.absent.lock().is_some() || record.fruitless_epochs() > 1;
+            let iteration = iteration.filter(|_| !(complete < start.first && leavers.is_empty() && must_wait));
             let situation = Situation {
                 workers,
                 age: began.elapsed(),

@@ -76,8 +76,9 @@ pub(super) fn decide(now: &Situation) -> Step {
         // The run began while most of the fleet was away, as after a power cut, and might take hours to prepare.
         let is_far_larger = now.prospect.is_some_and(|it| it.workers > 2 * now.workers);
         // An epoch that begins now lasts until the next leaver is killed, and so about twice as long as this one would.
-        let is_doomed =
-            now.notice.is_some() && now.prospect.is_some() && now.short_notice.is_some_and(|it| now.age < it / 2);
+        // Where notices are long, that would throw too much away.
+        let is_young = now.short_notice.is_some_and(|it| now.age < it.min(PATIENCE) / 2);
+        let is_doomed = now.notice.is_some() && now.prospect.is_some() && is_young;
         return if is_doomed || (is_far_larger && now.age >= LEAST_AGE) { Step::Switch } else { Step::Stay };
     };
     let left = iteration.as_secs_f64() * iterations as f64;
@@ -164,6 +165,7 @@ mod tests {
         let told = Situation { pace: None, notice: Some(Duration::ZERO), age: SECOND, ..CALM };
         let with = |seconds: Option<u32>| decide(&Situation { short_notice: seconds.map(|it| SECOND * it), ..told });
         assert_eq!([with(Some(7)), with(Some(2)), with(None)], [Switch, Stay, Stay]);
+        assert_eq!(decide(&Situation { age: 5 * SECOND, short_notice: Some(25 * SECOND), ..told }), Stay);
     }
 
     #[test]

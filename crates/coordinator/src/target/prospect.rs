@@ -49,21 +49,24 @@ impl<'a> Steering<'a> {
         stretch: Option<&Stretch>,
     ) -> Candidate<'a> {
         let is_same_group = names(worker_group) == names(&self.executor.start.worker_group);
-        let by_speed = |group: &[Member]| {
-            Some(self.with_shares(group, iteration, stretch, true))
-                .filter(|it| it.prospect.relief >= LEAST_RELIEF_BY_SPEED)
-        };
-        let Some(with_all) = is_same_group.then(|| by_speed(worker_group)).flatten() else {
-            return self.with_shares(worker_group, iteration, stretch, false);
-        };
+        let as_it_is = || self.with_shares(worker_group, iteration, stretch, false);
+        if !is_same_group {
+            return as_it_is();
+        }
+        let is_worth_it = |it: &Candidate| it.prospect.relief >= LEAST_RELIEF_BY_SPEED;
+        let with_all = self.with_shares(worker_group, iteration, stretch, true);
         // A smaller share spares a machine none of a version's stages and messages, and all others wait for each of those.
         let waiting = iteration.as_secs_f64() - with_all.busiest[0];
-        let without = self.without_slow_machines(worker_group).and_then(|rest| by_speed(&rest));
         let is_cheap = |it: &Candidate| WAITING_MARGIN * (it.busiest[1] - with_all.busiest[1]) < waiting;
-        let Some(mut without) = without.filter(|it| it.prospect.may_stand_by && is_cheap(it)) else { return with_all };
-        // The waiting is taken to shrink as the slowest worker's time does.
-        without.prospect.relief = 1.0 - without.busiest[1] / without.busiest[0];
-        without
+        match self.without_slow_machines(worker_group).map(|rest| self.with_shares(&rest, iteration, stretch, true)) {
+            Some(mut without) if is_worth_it(&without) && is_cheap(&without) && without.prospect.may_stand_by => {
+                // The waiting is taken to shrink as the slowest worker's time does.
+                without.prospect.relief = 1.0 - without.busiest[1] / without.busiest[0];
+                without
+            }
+            _ if is_worth_it(&with_all) => with_all,
+            _ => as_it_is(),
+        }
     }
 
     /// The others must have room for their rows, and the coordinator's machine stays.
