@@ -39,6 +39,12 @@ pub trait Aggregate: Sync {
         None
     }
 
+    /// If its result follows from the exact sums of its arguments and of some products of two: which are multiplied. Its
+    /// [terms](Accumulator::add_terms) are then the arguments, and each rounded product and what that lacks.
+    fn products(&self) -> Option<&'static [[usize; 2]]> {
+        None
+    }
+
     /// Whether `DISTINCT` makes no difference to it.
     fn ignores_duplicates(&self) -> bool {
         false
@@ -59,6 +65,9 @@ pub trait Aggregate: Sync {
         false
     }
 }
+
+/// Two floats hold the product of any two of these sizes exactly.
+pub const FACTOR_SIZES: [f64; 2] = [1e-120, 1e120];
 
 /// The types of one call.
 #[derive(Clone, Debug, PartialEq)]
@@ -128,6 +137,12 @@ pub trait Accumulator: Send {
 
     /// Adds rows to their groups.
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()>;
+
+    /// Adds values to one of its sums, or to its least or greatest. Only a function with [`Aggregate::products`] has several,
+    /// and no argument behind those may be beyond [`FACTOR_SIZES`](crate::FACTOR_SIZES), unless it is zero.
+    fn add_terms(&mut self, _position: usize, grouping: &Grouping, values: &Column) -> Result<()> {
+        self.update(grouping, std::slice::from_ref(values))
+    }
 
     /// Itself, if it only adds up floats. Several of those are updated in one pass.
     fn as_float_sums(&mut self) -> Option<&mut FloatSums> {

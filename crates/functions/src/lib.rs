@@ -25,7 +25,7 @@ pub mod ordering;
 pub mod quantiles;
 mod run_sums;
 
-pub use aggregate::{Accumulator, Aggregate, Decomposition, Failure, Signature, Typing};
+pub use aggregate::{Accumulator, Aggregate, Decomposition, FACTOR_SIZES, Failure, Signature, Typing};
 pub use aggregates::{AggregateFunction, FloatSums, gathered};
 pub use exact::{decimal_scale, sum_layers, unrounded_sum_type};
 pub use frames::{Earlier, Frames, look_up, zip};

@@ -19,7 +19,7 @@ use num_bigint::BigInt;
 
 use super::sum::FloatSums;
 use crate::{
-    Accumulator, Aggregate, Failure, Frames, Grouping, Result, Signature, Typing,
+    Accumulator, Aggregate, FACTOR_SIZES, Failure, Frames, Grouping, Result, Signature, Typing,
     exact::{Dyadic, FloatSum, LEAST_EXPONENT, float_terms},
 };
 
@@ -128,6 +128,10 @@ impl<S: Statistic> Aggregate for OfMoments<S> {
         Ok(column_of(frames.slide(empty, step, read)))
     }
 
+    fn products(&self) -> Option<&'static [[usize; 2]]> {
+        Some(self.1.products())
+    }
+
     fn has_small_state(&self, _: &Signature) -> bool {
         true
     }
@@ -168,6 +172,10 @@ impl<S: Statistic> Accumulator for Moments<S> {
             grouping.each(&mut self.outliers, &outliers, |sums, own| sums.add(own, 1));
         }
         FloatSums::update_together(grouping, self.sums.iter_mut().zip(&floats))
+    }
+
+    fn add_terms(&mut self, position: usize, grouping: &Grouping, values: &Column) -> Result<()> {
+        self.sums[position].add_terms(0, grouping, values)
     }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
@@ -265,7 +273,7 @@ impl Terms {
 /// Whether it is so large or so small that floats may not hold its products exactly.
 #[inline(always)]
 fn is_outlier(value: f64) -> bool {
-    (value.abs() > 1e120) & value.is_finite() | (value.abs() < 1e-120) & (value != 0.0)
+    (value.abs() > FACTOR_SIZES[1]) & value.is_finite() | (value.abs() < FACTOR_SIZES[0]) & (value != 0.0)
 }
 
 /// For rows with an outlier: the sums of the arguments, in units of 2^[`LEAST_EXPONENT`], and those of the products, in

@@ -136,11 +136,11 @@ impl Call {
             self.has_seen.iter_mut().for_each(|has_seen| has_seen[id as usize] |= rows > 0);
             self.counts.iter_mut().for_each(|counts| counts[id as usize] += rows);
         }
-        let grouping = Grouping::Ids(condensed.groups.iter().map(|&group| ids[group as usize]).collect());
-        condensed
-            .values
-            .as_ref()
-            .map_or(Ok(()), |values| self.accumulator.update(&grouping, std::slice::from_ref(values)))
+        let mut terms = condensed.terms.iter().enumerate().filter(|(_, (values, _))| values.rows() > 0);
+        terms.try_for_each(|(position, (values, groups))| {
+            let grouping = Grouping::Ids(groups.iter().map(|&group| ids[group as usize]).collect());
+            self.accumulator.add_terms(position, &grouping, values)
+        })
     }
 
     fn update_valid(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {

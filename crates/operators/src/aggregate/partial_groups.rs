@@ -11,10 +11,8 @@ use crate::{Result, keys::KeyTable};
 
 /// What some groups' rows have come to, for one call.
 pub(crate) struct Condensed {
-    /// They have the same sum, least or greatest as the rows. `None` if there are none.
-    pub values: Option<Column>,
-    /// The group of each.
-    pub groups: Vec<u32>,
+    /// For each of its terms: values that have the same sum, least or greatest as the rows, and the group of each.
+    pub terms: Vec<(Column, Vec<u32>)>,
     /// For each group, how many of its rows were not NULL.
     pub counts: Vec<i64>,
 }

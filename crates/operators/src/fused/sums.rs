@@ -12,14 +12,15 @@ use baton_columns::{
     simd::{self, RunSum, Simd},
 };
 use baton_functions::{
-    Decomposition,
+    Decomposition, FACTOR_SIZES,
     ordering::{float_to_ordinal, ordinal_to_float},
 };
 use baton_plan::{AggregateCall, Aggregation};
-use baton_vector::{Output, Tiles};
+use baton_vector::{Op, Output, Tiles, Value};
 
 use super::{
     Path,
+    number::Number,
     recipe::{Bound, Slot, Step},
     trace::{Cell, Field, Position, Tracer},
 };
@@ -59,8 +60,8 @@ struct Planned {
     runs: usize,
     /// Each key's column, and whether that is a table with a row for each copy.
     keys: Vec<(Slot, bool)>,
-    /// For each copy and call: the term of its values if it reads them, and that of its count if some may be NULL.
-    calls: Vec<Vec<[Option<usize>; 2]>>,
+    /// For each copy and call: the terms of its values, and that of its count if some may be NULL.
+    calls: Vec<Vec<(Vec<usize>, Option<usize>)>>,
 }
 
 impl SumsPlan {
@@ -83,6 +84,13 @@ fn kind_of(call: &AggregateCall) -> Option<Option<Kind>> {
     let of = call.arguments.first().map(|argument| &argument.data_type);
     let is_summed =
         |of: &DataType| (of.is_integer() && *of != DataType::UInt64) || matches!(of, DataType::Decimal128(_, 0..=15));
+    if call.function.products().is_some() && !call.distinct {
+        return call
+            .arguments
+            .iter()
+            .all(|argument| argument.data_type == DataType::Float64)
+            .then_some(Some(Kind::Floats));
+    }
     Some(Some(match call.function.decomposition().filter(|_| !call.distinct && call.arguments.len() <= 1)? {
         Decomposition::Count => return Some(None),
         _ if *of? != DataType::Float64 && !is_summed(of?) => return None,
@@ -91,6 +99,26 @@ fn kind_of(call: &AggregateCall) -> Option<Option<Kind>> {
         Decomposition::Least => Kind::Least,
         Decomposition::Greatest => Kind::Greatest,
     }))
+}
+
+/// What each row gives to the sums of a call, where only some are `valid`.
+fn terms<'a>(call: &AggregateCall, kind: Kind, arguments: &[Number<'a>], valid: Value<'a>) -> Vec<Value<'a>> {
+    let mut terms = Vec::from_iter(arguments.iter().map(|number| match kind {
+        Kind::Floats => number.value & valid,
+        Kind::Ints => number.to_ints() & valid,
+        Kind::Least => valid.select(number.value, f64::NAN),
+        Kind::Greatest => valid.select(number.value, f64::NEG_INFINITY),
+    }));
+    let Some(products) = call.function.products() else { return terms };
+    for (size, _) in terms.iter().map(|term| term.abs()).zip(arguments).filter(|(_, number)| !number.is_cast) {
+        (size.zip(Op::NotAtMost, FACTOR_SIZES[1]) | size.zip(Op::Less, FACTOR_SIZES[0]) & size.zip(Op::NotEqual, 0.0))
+            .forbid();
+    }
+    for &[one, other] in products {
+        let (x, y) = (terms[one], terms[other]);
+        terms.extend([x * y, x.builder().apply(Op::MultiplySubtract, &[x, y, x * y])]);
+    }
+    terms
 }
 
 impl<'a> Tracer<'a, '_, '_, '_> {
@@ -113,23 +141,19 @@ impl<'a> Tracer<'a, '_, '_, '_> {
 
         let (live, mut numbers) = (self.builder.mask(true), Vec::new());
         for (copy, call) in copies.iter().flat_map(|copy| aggregation.calls.iter().map(move |call| (copy, call))) {
-            numbers.push(if let [argument] = &call.arguments[..] {
-                Some(self.lower(argument, copy, live)?)
-            } else {
-                None
-            });
+            numbers.push(
+                call.arguments.iter().map(|argument| self.lower(argument, copy, live)).collect::<Option<Vec<_>>>()?,
+            );
         }
-        let calls = numbers.into_iter().zip(kinds.iter().cycle()).map(|(number, kind)| {
-            let Some(number) = number else { return [None; 2] };
-            let values = kind.map(|kind| match kind {
-                Kind::Floats => (number.value & number.valid, kind),
-                Kind::Ints => (number.to_ints() & number.valid, kind),
-                Kind::Least => (number.valid.select(number.value, f64::NAN), kind),
-                Kind::Greatest => (number.valid.select(number.value, f64::NEG_INFINITY), kind),
+        let calls =
+            numbers.into_iter().zip(aggregation.calls.iter().zip(&kinds).cycle()).map(|(numbers, (call, kind))| {
+                let valid = numbers.iter().fold(live, |valid, number| valid & number.valid);
+                let terms = kind
+                    .iter()
+                    .flat_map(|&kind| terms(call, kind, &numbers, valid).into_iter().map(move |term| (term, kind)));
+                let mut term = |(value, kind): (Value, Kind)| self.sums.term(value.to_tiles(), kind, runs);
+                (terms.map(&mut term).collect(), (valid != live).then(|| term((valid, Kind::Ints))))
             });
-            let count = (!number.is_never_null()).then_some((number.valid, Kind::Ints));
-            [values, count].map(|term| term.map(|(value, kind)| self.sums.term(value.to_tiles(), kind, runs)))
-        });
         let calls = Vec::from_iter(calls).chunks(kinds.len()).map(<[_]>::to_vec).collect();
         self.sums.aggregates.push(Planned {
             path: path.clone(),
@@ -167,8 +191,15 @@ struct Waiting {
     path: Path,
     aggregation: Arc<Aggregation>,
     keys: Vec<Batch>,
-    /// For each call: its values, their groups, and the count of each group.
-    calls: Vec<(Vec<f64>, Vec<u32>, Vec<i64>)>,
+    calls: Vec<WaitingCall>,
+}
+
+#[derive(Clone, Default)]
+struct WaitingCall {
+    /// For each of its terms: the values, and their groups.
+    terms: Vec<(Vec<f64>, Vec<u32>)>,
+    /// Of each group.
+    counts: Vec<i64>,
 }
 
 /// One lane's sums of one region.
@@ -242,9 +273,9 @@ impl Sums {
             };
             waiting.keys.push(Batch::new(keys.iter().map(key).collect(), calls.len() * firsts.len()));
             for copy in calls {
-                for (&[term, count], (values, groups, counts)) in copy.iter().zip(&mut waiting.calls) {
+                for ((own, count), WaitingCall { terms, counts }) in copy.iter().zip(&mut waiting.calls) {
                     let first = counts.len();
-                    match count {
+                    match *count {
                         Some(count) => {
                             counts.resize(first + firsts.len(), 0);
                             let own = self.totals[count].by_runs(starts);
@@ -252,30 +283,45 @@ impl Sums {
                         }
                         None => counts.extend(starts.windows(2).map(|ends| i64::from(ends[1] - ends[0]))),
                     }
-                    let own = term.iter().flat_map(|&term| self.totals[term].by_runs(starts));
-                    for (run, value) in own.filter(|(run, _)| counts[first + run] > 0) {
-                        values.push(value);
-                        groups.push((first + run) as u32);
+                    terms.resize(own.len(), Default::default());
+                    for (&term, (values, groups)) in own.iter().zip(terms) {
+                        for (run, value) in self.totals[term].by_runs(starts).filter(|(run, _)| counts[first + run] > 0)
+                        {
+                            values.push(value);
+                            groups.push((first + run) as u32);
+                        }
                     }
                 }
             }
         }
-        let size = |waiting: &Waiting| waiting.calls.iter().map(|call| call.0.len() + call.2.len()).sum::<usize>();
-        if self.waiting.iter().map(size).sum::<usize>() > MOST_WAITING { self.flush(next) } else { Ok(()) }
+        let size =
+            |call: &WaitingCall| call.counts.len() + call.terms.iter().map(|(values, _)| values.len()).sum::<usize>();
+        if self.waiting.iter().flat_map(|waiting| &waiting.calls).map(size).sum::<usize>() > MOST_WAITING {
+            self.flush(next)
+        } else {
+            Ok(())
+        }
     }
 
     /// Gives each aggregate what waits for it.
     pub fn flush(&mut self, next: &mut Downstream) -> Result<()> {
         for Waiting { path, aggregation, keys, calls } in std::mem::take(&mut self.waiting) {
-            let condensed = |((values, groups, counts), call): ((Vec<f64>, _, _), &AggregateCall)| {
-                let of = call.arguments.first().map_or(&DataType::Null, |argument| &argument.data_type);
-                let ints = |int: fn(f64) -> i64| Ints::new(Vec::from_iter(values.iter().copied().map(int)));
-                let values = kind_of(call).flatten().filter(|_| !values.is_empty()).map(|kind| match kind {
-                    Kind::Ints => Column::from_ints(DataType::Int64, ints(|bits| bits.to_bits() as i64), None),
-                    _ if *of == DataType::Float64 => Column::from_floats(values.clone(), None),
-                    _ => Column::from_ints(of.clone(), ints(|float| float as i64), None),
-                });
-                Condensed { values, groups, counts }
+            let condensed = |(WaitingCall { terms, counts }, call): (_, &AggregateCall)| {
+                let column = |values: Vec<f64>| {
+                    let (of, ints) =
+                        (&call.arguments[0].data_type, |int: fn(f64) -> i64| Ints::new(simd::map(&values, int)));
+                    match kind_of(call).flatten() {
+                        Some(Kind::Ints) => {
+                            Column::from_ints(DataType::Int64, ints(|bits| bits.to_bits() as i64), None)
+                        }
+                        _ if *of == DataType::Float64 => Column::from_floats(values, None),
+                        _ => Column::from_ints(of.clone(), ints(|float| float as i64), None),
+                    }
+                };
+                Condensed {
+                    terms: terms.into_iter().map(|(values, groups)| (column(values), groups)).collect(),
+                    counts,
+                }
             };
             let calls = Vec::from_iter(calls.into_iter().zip(&aggregation.calls).map(condensed));
             next.visit(&path, &mut |aggregate, next| {

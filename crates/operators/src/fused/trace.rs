@@ -426,19 +426,27 @@ impl<'a> Tracer<'a, '_, '_, '_> {
     /// Whether it is a slow function of columns with few values, which the ordinary kernels compute for each combination.
     pub fn has_few_values(&self, value: &Expr, row: &[Field<'a>]) -> bool {
         let is_slow = |name| baton_columns::simd::slice_kernel(name).is_some();
-        let mut selections = Vec::<&Selection>::new();
+        let mut selections = Vec::<(&Selection, usize)>::new();
         let mut values = |at: usize| {
             let Cell::Slot(slot) = row[at].cell else { return None };
             match self.bound.columns[slot].as_unread_take().filter(|(_, positions)| !positions.is_filter()) {
-                Some((_, positions)) if selections.iter().any(|known| known.ptr_eq(positions)) => Some(1),
-                Some((table, positions)) => (selections.push(positions), Some(table.rows())).1,
+                Some((_, positions)) if selections.iter().any(|(known, _)| known.ptr_eq(positions)) => Some(1),
+                Some((table, positions)) => (selections.push((positions, table.rows())), Some(table.rows())).1,
                 None if self.bound.columns[slot].as_constant().is_some() => Some(1),
                 None => (!row[at].data_type.is_floating()).then(|| possible_values(&self.bound.columns[slot]))?,
             }
         };
-        matches!(&value.kind, ExprKind::Function(function, arguments) if is_slow(function.name()) && !is_square(arguments))
-            && (columns_of([value]).into_iter().try_fold(1usize, |count, at| count.checked_mul(values(at)?)))
-                .is_some_and(|count| (2..=self.bound.rows / ROWS_PER_COMBINATION).contains(&count))
+        let is_dear = match &value.kind {
+            ExprKind::Function(function, arguments) if is_slow(function.name()) && !is_square(arguments) => true,
+            ExprKind::Function(function, _) if function.name() == "sqrt" => false,
+            ExprKind::Binary(datafusion_expr::Operator::Divide, ..) => false,
+            _ => return false,
+        };
+        let count = columns_of([value]).into_iter().try_fold(1usize, |count, at| count.checked_mul(values(at)?));
+        // A root or a quotient is cheaper than to make positions, but dearer than to use those of one join.
+        let is_of_one_table = matches!(selections[..], [(_, rows)] if count == Some(rows));
+        count.is_some_and(|count| (2..=self.bound.rows / ROWS_PER_COMBINATION).contains(&count))
+            && (is_dear || is_of_one_table)
     }
 
     fn fed(&mut self, slot: Slot, part: Part) -> Option<&Fed<'a>> {

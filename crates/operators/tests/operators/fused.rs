@@ -130,16 +130,21 @@ impl Maker<'_> {
         };
         let call = |_| {
             let of = self.pick(&[Float64, Float64, Int64, MONEY]);
-            let (name, data_type) = match self.pick(&["sum", "sum", "avg", "min", "max", "count", "var_pop"]) {
+            let (name, data_type) = match self.pick(&["sum", "sum", "avg", "min", "max", "count", "var_pop", "corr"]) {
                 "count" => ("count", Int64),
                 "sum" if of == MONEY => ("sum", Decimal128(38, 2)),
-                name @ ("avg" | "var_pop") if of == Float64 => (name, Float64),
+                name @ ("avg" | "var_pop" | "corr") if of == Float64 => (name, Float64),
                 "avg" if of == Int64 => ("avg", Float64),
-                "avg" | "var_pop" => ("max", of.clone()),
+                "avg" | "var_pop" | "corr" => ("max", of.clone()),
                 name => (name, of.clone()),
             };
             let function = AggregateFunction::named(name).unwrap();
-            AggregateCall { function, arguments: vec![self.any(&of, 2)], distinct: false, data_type }
+            AggregateCall {
+                function,
+                arguments: self.many(1 + usize::from(name == "corr"), &of, 2),
+                distinct: false,
+                data_type,
+            }
         };
         Aggregation { keys, calls: (0..3).map(call).collect() }
     }
