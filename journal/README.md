@@ -104,6 +104,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [unseen-workflows](unseen-workflows.md): Eight new workflows, four held out by lot; what the other four showed to be slow.
 - [every-row](every-row.md): Tiles, layers and clustered categories, for loops that can skip nothing; the floors in C, which were not reached.
 - [vector-programs](vector-programs.md): A stage as one program in machine code, with small joins unrolled; what bounds it then.
+- [fewer-instructions](fewer-instructions.md): Where loops that skip nothing spend their time; cheaper exact sums and `exp`; strips deleted; what stands in the way.
 - [strips](strips.md): An interpreter that keeps 64 rows in registers, in place of a kernel for each step; the floors again.
 - [narrow-vectors](narrow-vectors.md): Look-ups, filters and integer sums without AVX-512; a loss that more runs did not confirm.
 - [slow-wordings](slow-wordings.md): Constant keys, descending windows, decimals and other wordings that missed the fast paths; six new unseen workflows.

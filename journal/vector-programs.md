@@ -73,6 +73,8 @@ The [loops in Numba](../bench/peers/loops/README.md) take 4.1 processor seconds 
 
 ## What is left
 
+[A later pass](fewer-instructions.md) did some of this.
+
 - **`exp` with fused multiply-adds** would take about 30 instructions, or 22 with a table. That is a tenth of many loops. It changes last bits, and so every digest of a model.
 - **Layers, bands, strips and `fast/` are all still there.** They take what a program declines: a small join with a key, NULLs or ties in its order, over 128 rows of state,
   integers alone, and batches that fail a guard. A join with a key could be unrolled by positions. Integers need lanes of 16 and 32 bits.
