@@ -1,6 +1,8 @@
 """Running only the rows whose look-ups have changed, and sending only differences, change no answer."""
 
 import json
+import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -71,3 +73,18 @@ def test_a_loop_that_stands_still_sends_no_values(clusters, claims, tmp_path):
 
     rows, sent = (last - late for late, last in zip(sent_after(50), sent_after(60), strict=True))
     assert 0 < sent < rows / 4
+
+
+def test_the_death_of_a_worker_that_keeps_totals_changes_no_answer(clusters, tmp_path):
+    workflow = tmp_path / "peeling.yaml"
+    text = (ROOT / "bench/workflows/peeling.yaml").read_text()
+    workflow.write_text(text.replace("iterations: 40", "iterations: 300, in_flight: 2"))
+    explained(clusters, "plain", workflow, CLAIMS, tmp_path)
+    with Cluster(tmp_path / "cluster", 4, **GRID) as cluster:
+        run = cluster.submit(workflow, CLAIMS)
+        cluster.wait_for_version(run, 20)
+        coordinator = cluster.status(run)["coordinator"]
+        os.kill(next(it["pid"] for it in cluster.nodes() if it["name"] == coordinator), signal.SIGKILL)
+        cluster.wait_for_phase(run, "finished")
+        cluster.command("results", run, "--out", tmp_path / "got")
+    oracle.compare(tmp_path / "plain", tmp_path / "got", exact=True)

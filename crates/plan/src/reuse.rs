@@ -75,7 +75,10 @@ impl Plan {
                 partition.into_iter().chain(order).collect()
             }),
             Operator::Join(table, join) if self.tables[*table].placement == Placement::Sharded => {
-                key(join.keys.iter().map(|(left, _)| left).collect())
+                // A join finds the matches of prepared rows once, and a window would sort them in each version.
+                let is_windowed = pipe.readers.iter().any(|reader| matches!(reader.operator, Operator::Window(_)));
+                let of_window = is_windowed.then(|| self.first_key(&pipe.readers, origins)).flatten();
+                of_window.or_else(|| key(join.keys.iter().map(|(left, _)| left).collect()))
             }
             Operator::Join(..) | Operator::Filter(_) | Operator::PartialTopK { .. } | Operator::UnlessLast => {
                 self.first_key(&pipe.readers, origins)

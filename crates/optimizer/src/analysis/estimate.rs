@@ -288,6 +288,8 @@ fn rows(scoped: &Scoped, node: NodeId, all: &[Estimate], limit: Option<Limit>, o
         Relation::Values(rows) => rows.len() as f64,
         Relation::Project(input, _) => all[*input].rows,
         Relation::Filter(input, condition) if let Some(share) = condition.known_share() => all[*input].rows * share,
+        // The usual way to start a table empty.
+        Relation::Filter(_, condition) if *condition == Expr::literal(false.into()) => 1.0,
         // A gate lets all rows pass, or none.
         Relation::Filter(input, condition) if columns_of([condition]).is_empty() => all[*input].rows,
         Relation::Filter(input, condition)

@@ -135,7 +135,7 @@ impl Cutter<'_> {
         // A top drops rows early by itself.
         let is_top = matches!(self.graph.nodes[node].relation, Relation::Top(..));
         let is_local_top = is_top && self.layout[node].method.moves[0] == Move::Stay;
-        let helps = !order_by.is_empty() && !is_local_top;
+        let helps = !order_by.is_empty() && !is_local_top && !self.layout[node].method.ranks_all;
         if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
             flow = self.draft.narrow(&flow, kept, &owner);
             let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));

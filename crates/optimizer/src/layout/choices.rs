@@ -243,9 +243,22 @@ impl Chooser<'_> {
             let is_thinned = how == Move::Coordinator && matches!(self.facts.limits[self.node], Some(Limit::Rows(_)));
             let load =
                 if is_thinned { self.prices.thinned(load, from, self.facts.estimates[self.node].rows) } else { load };
-            let sorting = if how == Move::Stay && self.is_presorted() { cost::PRESORTED } else { cost::SORT };
-            let cost = self.prices.moving(load, from, &how, &spread) + self.prices.work(&spread, load.rows * sorting);
-            Choice::new(Method::moving(vec![how]), spread, cost)
+            let (all, is_presorted) = (&self.facts.estimates[input], how == Move::Stay && self.is_presorted());
+            let (has_limit, partitions) = (self.facts.limits[self.node].is_some(), all.groups(partition_by));
+            // A partial top-k keeps a table of all partitions, and drops few rows of short ones.
+            let has_short_partitions =
+                has_limit && all.rows < partitions * cost::CROWDED_ROWS_PER_KEY && partitions > cost::FEW_ROWS;
+            let ranks_all = is_presorted && has_short_partitions;
+            let ranking = match (ranks_all, is_presorted) {
+                (true, _) => all.rows * cost::PRESORTED,
+                (_, true) => load.rows * cost::PRESORTED,
+                _ => load.rows * cost::SORT,
+            };
+            let thinning = if has_short_partitions && !ranks_all { all.rows * cost::THINNED } else { 0.0 };
+            let cost = self.prices.work(from, thinning)
+                + self.prices.moving(load, from, &how, &spread)
+                + self.prices.work(&spread, ranking);
+            Choice::new(Method { ranks_all, ..Method::moving(vec![how]) }, spread, cost)
         };
         // Range buckets are there to part the rows of a hot key, which sharding by less than all of the key would undo.
         if partition_by.iter().any(|key| self.is_range_bucket(input, key)) && !from.is_one_lane() {
@@ -260,7 +273,7 @@ impl Chooser<'_> {
     fn is_presorted(&self) -> bool {
         let graph = self.facts.graph();
         let Relation::Window(input, window) = &graph.nodes[self.node].relation else { return false };
-        let Some(first) = window.order_by.first().filter(|first| !first.descending) else { return false };
+        let Some(first) = window.order_by.first() else { return false };
         let (mut node, mut keys) = (*input, Vec::from_iter(window.partition_by.iter().chain([&first.value]).cloned()));
         while self.facts.scoped.handed_over(node).is_none() {
             let method = &self.placed[node].method;

@@ -63,6 +63,8 @@ pub(super) const OUT_OF_MEMORY: f64 = 1e6;
 pub(super) const SORT: f64 = 80.0;
 /// A row of a window that comes in its order already.
 pub(super) const PRESORTED: f64 = 20.0;
+/// A row of a partial top-k with very many groups.
+pub(super) const THINNED: f64 = 30.0;
 /// One column of a row that is read from its file.
 pub(super) const DECODED_VALUE: f64 = 25.0;
 /// A row of a carried table that is read from a checkpoint, sent to its shard and indexed.

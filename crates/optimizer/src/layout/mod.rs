@@ -64,6 +64,8 @@ pub(crate) struct Method {
     pub is_by_machine: bool,
     /// For a handover: that the loop reads the prepared table shard by shard.
     pub keeps_shards: bool,
+    /// For a window of which only the first rows matter: that no partial top-k comes before it.
+    pub ranks_all: bool,
 }
 
 impl Method {
@@ -76,6 +78,7 @@ impl Method {
             is_partial: false,
             is_by_machine: false,
             keeps_shards: false,
+            ranks_all: false,
         }
     }
 }

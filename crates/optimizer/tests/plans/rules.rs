@@ -242,6 +242,17 @@ fn the_branches_of_a_union_keep_their_fixed_keys() {
 }
 
 #[test]
+fn the_best_of_a_few_prepared_rows_is_found_in_their_order() {
+    let ranked = |key: &str| {
+        let best = format!("row_number() OVER (PARTITION BY {key} ORDER BY amount_cents DESC, claim_id) = 1");
+        explain(&format!("out: SELECT claim_id FROM claims WHERE (day + $iteration) % 9 > 0 QUALIFY {best}"), sizing(4))
+    };
+    assert!(ranked("policy_id").contains("(streaming)"), "{}", ranked("policy_id"));
+    assert!(!ranked("policy_id").contains("its own first"));
+    assert!(ranked("region").contains("its own first"));
+}
+
+#[test]
 fn quantiles_alone_share_one_window_and_drop_the_range_buckets_that_hold_none() {
     let plan = |more| {
         let calls = "median(amount_cents + $iteration) AS a, quantile_disc(amount_cents + $iteration, 0.9) AS b";
