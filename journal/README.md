@@ -214,4 +214,5 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside what the hardware could do.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
+- [five-more-workflows](five-more-workflows.md): All five beat DuckDB and none had gained; short partitions, unions and fixed expressions were mended.
 - [whole-runs](whole-runs.md): Vector programs and tables in place take unseen loops to 0.81 of b5b3acb8's processor time, for an aim of 0.45.

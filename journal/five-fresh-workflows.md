@@ -16,6 +16,6 @@ Only the carried table has gained. The mean is 0.88 of b5b3acb8's time, for an a
 
 **Not mended:**
 
-- A fixed regular expression that is selected beside columns that depend on the state runs in every iteration, and takes 80% of the first workflow. In a step of its own it runs once.
+- A fixed regular expression that is selected beside columns that depend on the state runs in every iteration, and takes 80% of the first workflow. In a step of its own it runs once. That was [mended later](five-more-workflows.md).
 - The k-core spends 42% of its loop on filling tables.
 - `FILTER (n < 5)` without `WHERE` got only "expected )".

@@ -77,7 +77,8 @@ The planner had taken both keys for even ones, and more shards part no key. What
 | **The operator spills** | All end in their first epoch. |
 
 **A join** whose shard would take over half of the memory for tables gets it in blocks (`operators/join/blocks.rs`). Its left rows wait until they fill a block, and then meet each block of the right.
-That is quadratic only if both sides of one shard are large. A semi or anti join now also stops at a row's first match, where it used to try every pair of a hot key.
+That was quadratic if both sides of one shard are large, as with keys of 600 bytes that were taken for short: the test `join_of_spilled_long_texts` took 28 to 61 s on a busy host. Now, if the left fills a block and the right has over three,
+both are divided by a second hash and written once more (`divided.rs`), and each division is joined in blocks. That test then took 13 s, in one run. A key that is hot on both sides stays quadratic, as its result is. A semi or anti join now also stops at a row's first match, where it used to try every pair of a hot key.
 
 **A sort** spills sorted runs in blocks (`order/external.rs`). There is no heap, which would need a comparison of rows for every type. The blocks are read back in the order of their first rows, and sorted again with the usual kernels.
 
