@@ -91,7 +91,7 @@ way is taken, and not the rows.
 | dictionary translations (`operators/src/keys/text.rs`, `column/concat.rs`) | a key table | 128-bit digest of the texts and their lengths; look-ups are forgotten when keys are added | exact |
 | composed selections (`column/selection.rs`), a column's tally, size, runs and order; the sizes of numbered groups | the object | the object itself, whose address a weak reference keeps from reuse | exact |
 | a stream's next batch (`runtime/src/executor/ahead.rs`) | an epoch | version, stage and the whole split | exact |
-| copies of another worker's rows (`runtime/src/executor/sharing/`) | the process | for each batch, a name that its owner has given that very object once: 96 bits of a digest of the epoch's fence, the owner, the stage, the source and the position. The entry's key only finds them | exact |
+| copies of another worker's rows (`runtime/src/executor/sharing/`) | the process | for each batch, a name that its owner has given that very object once: 96 bits of a digest of the epoch's fence, the owner, the stage and the position. The entry's key only finds them | exact |
 | `--out` folders (`client/src/output/`) | the folder | the run's uid, which is the digest of its submission, with a random number in it | exact |
 | the console's tables, the Python client's runs | a page, an object | the uid | exact |
 | the columns and cuts of CSV files in a folder (`connectors/src/snapshot.rs`) | the process | the data root, the input's path and options, and each file with the digests of all its bytes, which are read anew | exact |

@@ -18,7 +18,7 @@ A stage's rows in one version are **pieces**, of a batch each. They are in six *
   When a lot runs out, its owner says so unasked. Otherwise the slowest worker would end each version with a question to six others, of which one may have no core just then.
 - **A breach is never an answer.** Each `Checkpoint` brings a sum over the names of the pieces that its worker has run, less those that it owns. A version whose sum is not zero is never complete, and ends the epoch.
   It is in `Checkpoint` and not in `Close`, as nothing is shown before it is saved, and hubs already merge those: 8 bytes, and no work for relays.
-- **Skipping needs no rule of its own.** What is shared is whatever the owner would run: its table, or its rows in doubt. It always adds its own settled groups, and a helper knows nothing of boxes.
+- **A worker that skips rows neither lends nor borrows** in that version. The other design is [below](#rows-in-doubt-a-trade-off-that-lost).
 - **Copies are named by batch, and not by split.** Two builds of one split have the same rows in other batches, so only whole splits could be granted, and a worker has about 16. A batch gets a name once, which its copies keep.
   A later epoch or run finds them. They are never spilled, written or reported to the coordinator, and any other use of the memory drops them first.
 - **Which stages.** All that scan a scattered prepared table, unless their lanes have numbered their rows, or two scans must meet on one worker (`sharing/ties.rs`).
@@ -48,10 +48,43 @@ that idle cores make a copy free, where the network is the dear thing and a star
 Need alone would lose the beginning of every new spell of slowness. So a helper that waits for a third of the loop also **insures** half of its lot, for as long as chunks arrive quickly enough to finish within five iterations.
 With links of 200 Mbit/s that stops after the first chunks: 237 MB were copied, against 1,116 MB over loopback.
 
+## On one host
+
+`bench/sharing.py` and `bench/churn.py`, with a core for each machine, on a host that other work kept busy. The runtime was only lightly optimized. Each figure is one run, in ms an iteration, cold and then warm.
+"Side by side" means two clusters of four cores at the same time, and the two turns swap their cores. All digests were equal.
+
+| | never | auto |
+| --- | --- | --- |
+| `logistic`, calm, side by side | 110, 106; 113, 113 | 103, 93; 108, 101 |
+| `logistic`, wandering, eight cores, first rule | 257, 261 | 168, 172 |
+| `logistic`, uneven, eight cores, first rule | 179, 169 | 132, 128 |
+| `logistic` with three versions in flight, side by side: calm; uneven | 58, 59; 74, 84 | 59, 58; 75, 74 |
+| `bayes`, side by side: calm; uneven | 96, 103; 139, 130 | 91, 92; 117, 116 |
+| `churn.py`, `logistic` on eight machines, two seeds: calm, in seconds | 13.1, 13.6 | **14.2, 14.7** |
+| the same, wandering | 26.0, 27.6 | 19.9, 17.0 |
+| so against its own calm run | 1.98, 2.02 | 1.40, 1.15 |
+
+No run on that host is truly calm, so most of the calm ones made copies.
+
+## Rows in doubt: a trade-off that lost
+
+A stage that skips could share whatever its owner would run: the rows in doubt, while the owner adds its own settled groups. That needs no box on the helper, and [it was built](sharing-rows-in-doubt.patch).
+
+| `calibrate`, ms an iteration | never | with rows in doubt shared |
+| --- | --- | --- |
+| wandering, eight cores | 67, 80 | 56, 62 |
+| calm, side by side | 33, 31; 31, 31 | 34, 36; 35, 36 |
+| uneven, side by side | 52, 45; 49, 46 | 55, 50; 52, 49 |
+| 400 workers | 121, 143 | 105, 143 |
+| calm, with those rows cut into 32 pieces | 39, 40; 39, 38 | **58, 58; 56, 56** |
+
+It gains a fifth where one machine at a time is slow, and elsewhere loses up to a sixth. Busy times are the same, so the loss is waiting. The likely cause is that an owner can answer only once it has chosen its box, which needs a thread,
+so each `Close` waits for the passes of its partners. The last row was my guess that ten batches are too few to share evenly. Small batches cost that stage 60% more, and the next one 70%.
+
 ## What stands in the way
 
-- **`calibrate` on a fleet gains nothing:** 105 and 143 ms an iteration, against 121 and 143, with the first rule. A mean worker is busy for 25 ms and the busiest for 117. Its 17 stages follow each other over all workers,
-  and on a starved machine their fixed costs count, which no helper can take. Such a machine must be left out. Passes over a box are not shared either.
+- **`calibrate` gains nothing.** On the fleet a mean worker is busy for 25 ms and the busiest for 117. Its 17 stages follow each other over all workers,
+  and on a starved machine their fixed costs count, which no helper can take. Such a machine must be left out.
 - **A starved machine gives its rows away slowly.** All of them must pass its own network. A [standby](standbys.md) can read them from the source instead, so moves for speed stay. They act on the slowness that sharing leaves.
 - **Half of the project's workflows scan a sharded table,** as `rings` and `kmeans` do. A lane there has one shard and remembers its keys, so only a whole lane could move. They gain nothing.
 - **A death is no cheaper.** Copies are parts of splits, so the next epoch reads the dead worker's as before.
@@ -61,4 +94,4 @@ With links of 200 Mbit/s that stops after the first chunks: 237 MB were copied, 
 - The model (`protocol/sharing/tests.rs`) runs up to nine workers in any order of steps and words, with deaths, with a worker that only answers, and with forged grants, which the balance must show.
 - The simulator's stories `shared_rows` and `shared_storm` run the real workers. Two planted bugs run a piece twice, and never. Each fails 24 seeds of 24: the balance ends an epoch that nothing else could.
 - `tests/faults/test_shared_rows.py` checks every version against DuckDB while a slow worker and a helper die.
-- Sixty workflows gave the same digest with `BATON_SHARING=always` and a starved worker as with `never`. Twelve of them had borrowed rows.
+- Sixty workflows gave the same digest with `BATON_SHARING=always` and a starved worker as with `never`. Twelve of them had borrowed rows. That was while rows in doubt were shared too.

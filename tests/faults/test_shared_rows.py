@@ -67,7 +67,7 @@ def submit(fleet, data, workflow):
 def wait_for_borrowing(fleet, run):
     """Until helpers have run more rows, and a version with those is saved."""
     before = fleet.metric(BORROWED)
-    wait_for("borrowed rows", lambda: fleet.metric(BORROWED) > before + ROWS / 100, timeout=20)
+    wait_for("borrowed rows", lambda: fleet.metric(BORROWED) > before + ROWS / 100)
     fleet.wait_for_version(run, fleet.status(run)["saved_version"] + 6)
 
 
@@ -89,19 +89,12 @@ def cancel_and_check(fleet, run, data, steps):
     assert not fleet.logged("twice or never")
 
 
-@pytest.mark.parametrize("steps", STEPS)
+@pytest.mark.parametrize("steps", ["every row", "rows that meet their group's sum"])
 def test_a_slow_workers_rows_count_once_though_it_and_a_helper_die(data, tmp_path, steps):
     with Fleet(tmp_path, WORKERS, members=1, threads=2, BATON_SHARING="always", **SETTINGS) as fleet:
         slow, helper, *_ = fleet.workers
         with slowed(slow):
             run = submit(fleet, data, text(steps, in_flight=3))
-
-            def has_skipped():
-                stages = json.loads(fleet.command("explain", run, "--json", check=False).stdout or "{}").get("stages")
-                return any(stage["settling_rows"] for stage in stages or ())
-
-            if steps == "rows in doubt":
-                wait_for("a pass that settles rows", has_skipped, timeout=20)
             wait_for_borrowing(fleet, run)
             helper.kill()
             fleet.wait_for_status(run, "an epoch without it", lambda status: helper.name not in status["workers"])
@@ -112,6 +105,19 @@ def test_a_slow_workers_rows_count_once_though_it_and_a_helper_die(data, tmp_pat
         status = fleet.wait_for_status(run, "an epoch without it", lambda status: slow.name not in status["workers"])
         fleet.wait_for_version(run, status["saved_version"] + 4)
         cancel_and_check(fleet, run, data, steps)
+
+
+def test_rows_count_once_while_workers_begin_to_skip_them(data, tmp_path):
+    with Fleet(tmp_path, WORKERS, members=1, BATON_SHARING="always", **SETTINGS) as fleet, slowed(fleet.workers[0]):
+        run = submit(fleet, data, text("rows in doubt", in_flight=3))
+
+        def has_skipped():
+            stages = json.loads(fleet.command("explain", run, "--json", check=False).stdout or "{}").get("stages")
+            return any(stage["settling_rows"] for stage in stages or ())
+
+        wait_for("a pass that settles rows", has_skipped)
+        fleet.wait_for_version(run, fleet.status(run)["saved_version"] + 30)
+        cancel_and_check(fleet, run, data, "rows in doubt")
 
 
 def test_only_a_long_loop_that_waits_copies_rows_and_the_next_run_finds_them(data, tmp_path):

@@ -232,8 +232,8 @@ impl Executors {
                 Reply::Yes
             }
             Request::Lot { fence, stage, lot } => Reply::Lot(self.get(fence)?.offer_lot(stage, lot)?),
-            Request::Pieces { fence, stage, lot, source, positions } => {
-                Reply::Rows(self.get(fence)?.encode_pieces((stage, lot, source), positions).await?)
+            Request::Pieces { fence, stage, lot, positions } => {
+                Reply::Rows(self.get(fence)?.encode_pieces(stage, lot, positions).await?)
             }
             Request::Prepared { fence } => self.get(fence)?.until_row_is_prepared().await.map(|()| Reply::Yes)?,
             Request::File { fence, name: file } => {

@@ -98,17 +98,7 @@ impl Remainder {
         self.rows
     }
 
-    /// How many batches they are in.
-    pub fn batch_count(&self) -> usize {
-        self.pieces.len()
-    }
-
-    /// One of those.
-    pub fn batch(&self, position: usize) -> Batch {
-        self.pieces[position].rows()
-    }
-
-    /// All of them.
+    /// Those rows.
     pub fn batches(self: Arc<Self>) -> impl Iterator<Item = Batch> + Send + 'static {
         (0..self.pieces.len()).map(move |piece| self.pieces[piece].rows())
     }

@@ -199,7 +199,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                 (Placement::Sharded, _) => parts.chunks(1).enumerate().map(one_lane).collect(),
                 (Placement::Scattered, Some(remainder)) => {
                     let lanes = (remainder.rows() / MIN_REDUCING_LANE_ROWS).clamp(1, threads);
-                    shared(lanes).unwrap_or_else(|| shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch))))
+                    shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
                 }
                 (Placement::Scattered, None) if rows > 0 => {
                     let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));

@@ -75,21 +75,10 @@ pub enum Request {
     AgreesOnPlan { fence: Fence, plan: Digest },
     /// A piece that the worker [holds](super::Held) of the answer to a query. Gets [`Reply::Answer`].
     Answer { fence: Fence, piece: usize },
-    /// From its helper: what a lot of the stage's rows has at present. Gets [`Reply::Lot`].
+    /// From its helper: what a lot of the stage's rows has, if it may be copied. Gets [`Reply::Lot`].
     Lot { fence: Fence, stage: StageId, lot: usize },
-    /// Gets [`Reply::Rows`]: the first few of the pieces at these positions, unless the lot is of another source by now.
-    Pieces { fence: Fence, stage: StageId, lot: usize, source: Version, positions: Vec<usize> },
-}
-
-/// The pieces of a lot, which its helper may copy.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LotOffer {
-    /// The first version in which its owner has run these rows.
-    pub source: Version,
-    /// Whether they are rows in doubt, and not those of the table.
-    pub is_remainder: bool,
-    /// In the order in which they are granted.
-    pub names: Vec<Digest>,
+    /// Gets [`Reply::Rows`]: the first few of the pieces at these positions.
+    Pieces { fence: Fence, stage: StageId, lot: usize, positions: Vec<usize> },
 }
 
 /// A worker that prepared rows are copied from.
@@ -140,8 +129,8 @@ pub enum Reply {
     File(Option<Bytes>),
     /// Encoded batches of the answer to a query.
     Answer(Result<Vec<Bytes>, super::Fault>),
-    /// What may be copied.
-    Lot(LotOffer),
+    /// The names of its pieces, in the order in which they are granted.
+    Lot(Vec<Digest>),
     /// An amount of memory.
     Bytes(u64),
     /// Why there is no other answer.

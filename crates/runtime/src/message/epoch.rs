@@ -124,13 +124,13 @@ pub enum Body {
     Share { version: Version, stage: StageId, lot: usize, step: ShareStep },
 }
 
-/// What those two say. A source is named by the first version in which its owner has run it.
+/// What those two say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShareStep {
-    /// From the helper, whose copy is of this source.
-    Ask { source: Version, ask: Ask },
-    /// From the owner, with its newest source.
-    Grant { newest: Version, grant: Grant },
+    /// From the helper.
+    Ask(Ask),
+    /// From the owner.
+    Grant(Grant),
 }
 
 impl Body {

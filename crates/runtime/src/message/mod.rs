@@ -7,7 +7,7 @@ mod fetch;
 mod sink;
 
 pub use self::{
-    call::{Donor, Effort, Forecast, Haste, Holding, Holdings, Joined, LotOffer, Reply, Request, Start},
+    call::{Donor, Effort, Forecast, Haste, Holding, Holdings, Joined, Reply, Request, Start},
     epoch::{Body, Forward, Hindrance, Message, Open, Piece, ShareStep, Supply, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},

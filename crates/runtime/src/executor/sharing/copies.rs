@@ -16,12 +16,10 @@ use super::SharedStage;
 use crate::{
     executor::{Executor, effort::Purpose},
     memory::{Key, Memory, SpillBuffer, Stored},
-    message::{Fault, LotOffer, Reply, Request},
+    message::{Fault, Reply, Request},
 };
 
-/// A copy costs about as much as running its rows a few times. So a source must have lasted for so many versions, and so
-/// many must be left.
-const LEAST_AGE: u64 = 2;
+/// A copy costs about as much as running its rows a few times, so at least so many versions must be left.
 const LEAST_VERSIONS_LEFT: u64 = 8;
 /// An owner is behind if it has said so twice within so many versions, and for as many after that.
 const NEED_VERSIONS: u64 = 4;
@@ -35,7 +33,7 @@ const MOST_ASKED: usize = 256;
 
 /// What an owner has offered, and where this worker keeps its copy of that.
 pub(super) struct Known {
-    pub offer: LotOffer,
+    names: Vec<Digest>,
     key: Key,
 }
 
@@ -44,7 +42,7 @@ impl Known {
     pub fn hold(&self, memory: &Memory) -> Option<(Arc<Stored>, usize)> {
         let copy = memory.copy(self.key)?;
         let is_named = |(buffer, name): &(&Arc<SpillBuffer>, &Digest)| buffer.name.get() == Some(&name.0);
-        let held = copy.spill_buffers.iter().zip(&self.offer.names).take_while(is_named).count();
+        let held = copy.spill_buffers.iter().zip(&self.names).take_while(is_named).count();
         Some((copy, held))
     }
 }
@@ -88,15 +86,14 @@ struct Keeper {
     executor: Arc<Executor>,
     stage: StageId,
     lot: usize,
-    /// The source, and how many of its pieces the copy had at the last look.
-    last_held: (Version, usize),
+    /// How many pieces the copy had at the last look.
+    last_held: usize,
     insuring: Pause,
 }
 
 pub(super) async fn keep(executor: Arc<Executor>, stage: StageId, lot: usize) {
     let (mut due, mut pause, waiting) = (executor.start.first, Pause::default(), &executor.sharing.waiting);
-    let mut keeper =
-        Keeper { executor: executor.clone(), stage, lot, last_held: (BEFORE_LOOP, 0), insuring: Pause::default() };
+    let mut keeper = Keeper { executor: executor.clone(), stage, lot, last_held: 0, insuring: Pause::default() };
     loop {
         let version = waiting.after(due).await;
         if keeper.renew(version).await.is_none() {
@@ -113,25 +110,25 @@ impl Keeper {
         let (memory, waiting) = (&executor.memory, &executor.sharing.waiting);
         let known = match self.known() {
             Some(known) => known,
-            None if self.wants_rows(version) || memory.copy(self.key(false)).is_some() => self.learn().await?,
+            None if self.wants_rows(version) || memory.copy(self.key()).is_some() => self.learn().await?,
             None => return Some(()),
         };
-        let (LotOffer { source, names, is_remainder }, mut has_fetched) = (&known.offer, false);
-        while self.known().is_some() {
+        let (names, mut has_fetched) = (&known.names, false);
+        loop {
             let (version, held) = (waiting.version(), known.hold(memory).map_or(0, |(_, held)| held));
-            let before = std::mem::replace(&mut self.last_held, (*source, held));
+            let before = std::mem::replace(&mut self.last_held, held);
             // The cache has dropped it.
-            if self.last_held < before || (has_fetched && self.last_held == before) {
+            if held < before || (has_fetched && held == before) {
                 return None;
             } else if !self.wants_rows(version) {
                 self.shared_stage().known[self.lot].take_if(|_| held == 0);
                 break;
             }
             let needed = if self.is_eager() { usize::MAX } else { self.shared_stage().needs[self.lot].pieces(version) };
-            let may_insure = !is_remainder && version >= self.insuring.until && waiting.has_time_to_insure();
+            let may_insure = version >= self.insuring.until && waiting.has_time_to_insure();
             let insured = if may_insure { names.len() / INSURED_DIVISOR } else { 0 };
             let wanted = needed.max(insured).min(names.len());
-            if held >= wanted || (version + 1 < source + LEAST_AGE && !self.is_eager()) {
+            if held >= wanted {
                 break;
             }
             let time_each = self.fetch(&known, wanted).await?;
@@ -143,7 +140,6 @@ impl Keeper {
         Some(())
     }
 
-    /// It is forgotten once the owner has another source.
     fn known(&self) -> Option<Arc<Known>> {
         self.shared_stage().known[self.lot].clone()
     }
@@ -160,10 +156,8 @@ impl Keeper {
 
     async fn learn(&self) -> Option<Arc<Known>> {
         let request = Request::Lot { fence: self.executor.start.fence, stage: self.stage, lot: self.lot };
-        let Reply::Lot(offer) = self.call(&request).await? else { return None };
-        let (run, pieces) = (&self.executor.start.run.id, offer.names.len());
-        tracing::debug!(run, self.stage, self.lot, offer.source, offer.is_remainder, pieces, "a lot is on offer");
-        let known = Arc::new(Known { key: self.key(offer.is_remainder), offer });
+        let Reply::Lot(names) = self.call(&request).await? else { return None };
+        let known = Arc::new(Known { key: self.key(), names });
         self.arrange(&known, Vec::new());
         self.shared_stage().known[self.lot] = Some(known.clone());
         Some(known)
@@ -171,7 +165,7 @@ impl Keeper {
 
     /// Copies the next few of so many first pieces. Gives how long each has taken to arrive.
     async fn fetch(&self, known: &Known, wanted: usize) -> Option<Duration> {
-        let (executor, LotOffer { source, names, .. }) = (&self.executor, &known.offer);
+        let (executor, names) = (&self.executor, &known.names);
         let present = self.present(known);
         let missing = (0..wanted).filter(|&position| !present.contains_key(&names[position].0));
         let positions = Vec::from_iter(missing.take(MOST_ASKED));
@@ -181,10 +175,8 @@ impl Keeper {
         let wanted_bytes = 2 * executor.sharing.partners.owners.len() * executor.chunk_bytes();
         executor.memory.make_room_for_copies(wanted_bytes).then_some(())?;
         let (fence, stage, lot, began) = (executor.start.fence, self.stage, self.lot, Instant::now());
-        let Reply::Rows(pieces) = self.call(&Request::Pieces { fence, stage, lot, source: *source, positions }).await?
-        else {
-            self.shared_stage().known[lot] = None;
-            return known.offer.is_remainder.then_some(Duration::ZERO);
+        let Reply::Rows(pieces) = self.call(&Request::Pieces { fence, stage, lot, positions }).await? else {
+            return None;
         };
         let (memory, time_each) = (executor.memory.clone(), began.elapsed().checked_div(pieces.len() as u32)?);
         let decode = move || {
@@ -206,15 +198,15 @@ impl Keeper {
     fn arrange(&self, known: &Known, new: Vec<Arc<SpillBuffer>>) {
         let mut present = self.present(known);
         present.extend(by_name(new));
-        let buffers = Vec::from_iter(known.offer.names.iter().filter_map(|name| present.get(&name.0).cloned()));
+        let buffers = Vec::from_iter(known.names.iter().filter_map(|name| present.get(&name.0).cloned()));
         self.executor.memory.keep_copy(known.key, self.table().schema.clone(), buffers);
     }
 
-    /// A table's pieces serve any stage, epoch and run. Rows in doubt are named for one.
-    fn key(&self, is_remainder: bool) -> Key {
+    /// A table's pieces serve any stage, epoch and run.
+    fn key(&self) -> Key {
         let Executor { start, sharing, .. } = &*self.executor;
         let owner = &start.worker_group[sharing.partners.owners[self.lot]].name;
-        Key::copy(self.table(), Digest::of_value((owner, self.lot, is_remainder.then_some((start.fence, self.stage)))))
+        Key::copy(self.table(), Digest::of_value((owner, self.lot)))
     }
 
     fn table(&self) -> &Table {
@@ -230,12 +222,6 @@ impl Keeper {
     async fn call(&self, request: &Request) -> Option<Reply> {
         let Executor { fleet, start, sharing, .. } = &*self.executor;
         fleet.call(&start.worker_group[sharing.partners.owners[self.lot]], request).await.ok()
-    }
-}
-
-impl Drop for Keeper {
-    fn drop(&mut self) {
-        self.executor.memory.keep_copy(self.key(true), self.table().schema.clone(), Vec::new());
     }
 }
 

@@ -1,12 +1,11 @@
 //! Lets a worker that is ahead in a version run rows of one that is behind. [`baton_protocol::sharing`] has the protocol.
 //!
-//! What is shared is a stage's **source** in one version: the rows of its prepared table, or those in doubt if the owner
-//! skips the others. The owner always adds its own settled groups, so a helper need know nothing of its boxes.
+//! What is shared is a stage's prepared table, in the versions that run all of it. Rows in doubt are too few to repay that.
 //!
 //! | file | what it has |
 //! | --- | --- |
 //! | `ties` | which stages may run a row on any worker |
-//! | `lots` | an owner's source, cut into lots, and its answers to those who copy them |
+//! | `lots` | an owner's table, cut into lots, and its answers to those who copy them |
 //! | `waiting` | whether the loop keeps this worker waiting, or is kept waiting by it |
 //! | `copies` | the task that fetches and renews a helper's copy of one lot |
 //! | `round` | one stage in one version: the lanes' rows, and the messages |
@@ -31,7 +30,7 @@ use tokio::time::Instant;
 pub(super) use self::round::Round;
 use self::{
     copies::{Known, Need},
-    lots::{Newest, Rows},
+    lots::Lots,
     waiting::Waiting,
 };
 use super::{Executor, lane::Slot, topology::Topology};
@@ -57,7 +56,10 @@ struct SharedStage {
     phases: BTreeMap<Version, Phase>,
     /// The newest version that it has closed.
     closed: Version,
-    newest: Newest,
+    /// Whether the version that has begun last may share its rows.
+    is_on_offer: bool,
+    /// They are made when they are first wanted.
+    lots: Option<Arc<Lots>>,
     /// By lot, how many pieces its helper had when it last asked.
     held: Vec<usize>,
     /// By lot, what its owner has offered.
@@ -83,7 +85,8 @@ impl Sharing {
         let stage = || SharedStage {
             phases: BTreeMap::new(),
             closed: start.first - 1,
-            newest: Newest::default(),
+            is_on_offer: false,
+            lots: None,
             held: vec![0; lots],
             needs: vec![Need::default(); lots],
             known: vec![None; lots],
@@ -128,19 +131,15 @@ pub(super) fn begin(slot: &Slot, table: &Parts, is_tied: bool) -> Result<Option<
     let (executor, version, id) = (&slot.opened.executor, slot.opened.version, slot.stage);
     let Some(mut stage) = executor.sharing.stage(id).map(Mutex::lock) else { return Ok(None) };
     let table_rows: usize = table.iter().map(|part| part.rows()).sum();
-    let rows = match slot.remainders.first().cloned().flatten() {
-        Some(remainder) => Rows::InDoubt(remainder),
-        None if is_tied || !slot.has_lasting_source || table_rows == 0 => Rows::Unshared,
-        None => Rows::Table,
-    };
-    let is_newest = stage.newest.note(version, rows);
+    let skips_rows = slot.remainders.iter().any(Option::is_some);
+    stage.is_on_offer = !is_tied && !skips_rows && slot.has_lasting_source && table_rows > 0;
     let is_worthwhile = table_rows >= LEAST_ROWS || executor.start.tuning.sharing == Policy::Always;
-    if is_worthwhile && executor.may_use_cache && !stage.is_copying {
+    if is_worthwhile && stage.is_on_offer && executor.may_use_cache && !stage.is_copying {
         stage.is_copying = true;
         (0..stage.known.len()).for_each(|lot| executor.spawn(copies::keep(executor.clone(), id, lot)));
     }
-    let is_wanted = is_newest && (stage.newest.has_lots() || stage.known.iter().any(Option::is_some));
-    let lots = if is_wanted { stage.newest.lots(executor, id) } else { None };
+    let is_wanted = stage.is_on_offer && (stage.lots.is_some() || stage.known.iter().any(Option::is_some));
+    let lots = is_wanted.then(|| stage.lots.get_or_insert_with(|| Lots::new(executor, id)).clone());
     let round = lots.map(|lots| Round::begin(executor, (version, id), lots, &stage.held, stage.known.clone()));
     if let Some(Phase::Early(steps)) = stage.phases.insert(version, Phase::Begun(Instant::now(), round.clone())) {
         steps.into_iter().try_for_each(|(lot, step)| stage.take(executor, (version, id, lot), step))?;
@@ -160,14 +159,14 @@ impl SharedStage {
                     steps.push((lot, step));
                     return Ok(());
                 }
-                Phase::Begun(_, Some(round)) => return round.take_step(executor, lot, step, self.newest.source),
+                Phase::Begun(_, Some(round)) => return round.take_step(executor, lot, step),
                 Phase::Begun(_, None) => {}
             }
         }
         match step {
-            ShareStep::Ask { .. } => executor.send_grant(topic, self.newest.source, Grant::NO_MORE),
-            ShareStep::Grant { grant, .. } if grant.pieces.is_empty() => {}
-            ShareStep::Grant { .. } => return Err(Fault::garbled(Unasked)),
+            ShareStep::Ask(_) => executor.send_grant(topic, Grant::NO_MORE),
+            ShareStep::Grant(grant) if grant.pieces.is_empty() => {}
+            ShareStep::Grant(_) => return Err(Fault::garbled(Unasked)),
         }
         Ok(())
     }
@@ -176,21 +175,18 @@ impl SharedStage {
 impl Executor {
     pub(super) fn receive_share(self: &Arc<Self>, from: Rank, topic: Topic, step: ShareStep) -> Result<(), Fault> {
         let (Partners { helpers, owners }, (version, stage, lot)) = (&self.sharing.partners, topic);
-        let partners = if matches!(step, ShareStep::Ask { .. }) { helpers } else { owners };
+        let partners = if matches!(step, ShareStep::Ask(_)) { helpers } else { owners };
         let stage = self.sharing.stage(stage).filter(|_| partners.get(lot) == Some(&from));
         let mut stage = stage.ok_or_else(|| Fault::garbled("a message about shared rows went astray"))?.lock();
         match &step {
-            ShareStep::Ask { ask, .. } => stage.held[lot] = ask.held,
-            ShareStep::Grant { newest, grant } => {
-                stage.known[lot].take_if(|known| known.offer.source < *newest);
-                stage.needs[lot].note(version, grant.wanted);
-            }
+            ShareStep::Ask(ask) => stage.held[lot] = ask.held,
+            ShareStep::Grant(grant) => stage.needs[lot].note(version, grant.wanted),
         }
         stage.take(self, topic, step)
     }
 
-    fn send_grant(self: &Arc<Self>, (version, stage, lot): Topic, newest: Version, grant: Grant) {
-        let step = ShareStep::Grant { newest, grant };
+    fn send_grant(self: &Arc<Self>, (version, stage, lot): Topic, grant: Grant) {
+        let step = ShareStep::Grant(grant);
         self.send(self.sharing.partners.helpers[lot], Body::Share { version, stage, lot, step });
     }
 }

@@ -9,13 +9,10 @@ use baton_protocol::{
     sharing::{Balance, Claim, Claims, Grant},
 };
 
-use super::{
-    copies::Known,
-    lots::{Lots, Piece},
-};
+use super::{copies::Known, lots::Lots};
 use crate::{
     executor::{Executor, lane::Feed},
-    memory::Stored,
+    memory::{SpillBuffer, Stored},
     message::{Body, Fault, ShareStep},
 };
 
@@ -62,7 +59,7 @@ impl Round {
         (Box::new(std::iter::from_fn(move || Some(round.next_piece(&executor)?.load()))), is_last)
     }
 
-    fn next_piece(&self, executor: &Arc<Executor>) -> Option<Piece> {
+    fn next_piece(&self, executor: &Arc<Executor>) -> Option<Arc<SpillBuffer>> {
         self.change(executor, |state| {
             let (name, piece) = match state.claims.take()? {
                 Claim::Own(lot, position) => self.lots.pieces[lot][position].clone(),
@@ -70,7 +67,7 @@ impl Round {
                     let (copy, _) = state.copies[lot].as_ref().expect("only what is held is granted");
                     let buffer = &copy.spill_buffers[position];
                     executor.memory.cache.borrowed_rows.fetch_add(buffer.rows as u64, Relaxed);
-                    (*buffer.name.get().expect("a copy has its name"), Piece::AtRest(buffer.clone()))
+                    (*buffer.name.get().expect("a copy has its name"), buffer.clone())
                 }
             };
             state.balance.run(name);
@@ -78,23 +75,15 @@ impl Round {
         })
     }
 
-    /// `newest` is this worker's newest source.
-    pub(super) fn take_step(
-        &self,
-        executor: &Arc<Executor>,
-        lot: usize,
-        step: ShareStep,
-        newest: Version,
-    ) -> Result<(), Fault> {
+    pub(super) fn take_step(&self, executor: &Arc<Executor>, lot: usize, step: ShareStep) -> Result<(), Fault> {
         self.change(executor, |State { claims, .. }| match step {
-            ShareStep::Ask { source, mut ask } => {
-                ask.held = if source == self.lots.source { ask.held } else { 0 };
+            ShareStep::Ask(ask) => {
                 let mut grant = claims.grant(lot, ask);
                 grant.wanted = if executor.sharing.waiting.may_hold_up_others() { grant.wanted } else { 0 };
-                executor.send_grant((self.version, self.stage, lot), newest, grant);
+                executor.send_grant((self.version, self.stage, lot), grant);
                 Ok(())
             }
-            ShareStep::Grant { grant, .. } => claims.accept(lot, grant).map_err(Fault::garbled),
+            ShareStep::Grant(grant) => claims.accept(lot, grant).map_err(Fault::garbled),
         })
     }
 
@@ -109,15 +98,14 @@ impl Round {
             let result = change(state);
             let State { claims, copies, .. } = state;
             while let Some(lot) = claims.poll_ended_lot() {
-                executor.send_grant((version, stage, lot), self.lots.source, Grant::NO_MORE);
+                executor.send_grant((version, stage, lot), Grant::NO_MORE);
             }
             let mut hold = |lot: usize| {
                 copies[lot] = copies[lot].take().or_else(|| self.known[lot].as_ref()?.hold(&executor.memory));
                 copies[lot].as_ref().map_or(0, |(_, held)| *held)
             };
             while let Some((lot, ask)) = claims.poll_ask(&mut hold) {
-                let source = self.known[lot].as_ref().expect("only what is known is held").offer.source;
-                let step = ShareStep::Ask { source, ask };
+                let step = ShareStep::Ask(ask);
                 executor.send(executor.sharing.partners.owners[lot], Body::Share { version, stage, lot, step });
             }
             result
