@@ -711,8 +711,8 @@ components:
       required: [sink, connection, table, version, reason, rows_not_taken]
       properties:
         sink: {type: string}
-        connection: {type: string, description: "For a run's Nth Delta table, `delta.N`. For Kafka, `kafka.NAME`."}
-        table: {type: string, description: "Its name or a topic's, or a Delta table's path."}
+        connection: {type: string, description: "For a run's Nth Delta or Iceberg table, `delta.N` or `iceberg.N`. For Kafka, `kafka.NAME`."}
+        table: {type: string, description: "Its name or a topic's, a Delta table's path, or `CATALOG:NAME`."}
         key: {type: array, items: {type: string}, description: The columns by which a row replaces another.}
         partition_by: {type: array, items: {type: string}, description: The columns by which a Delta table is partitioned.}
         version: {type: integer, description: "The newest that the table was seen to have, or 0."}

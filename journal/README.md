@@ -168,6 +168,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [standard-words](standard-words.md): The coined words and what replaced them; how the circle of imports in `columns` was untied.
 - [delivering-to-postgresql](delivering-to-postgresql.md): One sink writer for each connection; the database itself says what has arrived.
 - [kafka-sinks](kafka-sinks.md): A run's progress is a group's offset in the messages' own transaction, and a transactional id is the fence.
+- [iceberg-sinks](iceberg-sinks.md): A run's progress is a property of the table, in a commit that the catalog takes only after one snapshot.
 - [delta-sinks](delta-sinks.md): One rule of delivery serves PostgreSQL and Delta tables, whose files the holders of the rows write.
 - [checks-paths-and-keys](checks-paths-and-keys.md): A check is a sink that must stay empty, and runs take turns at a table with a key.
 - [parameters](parameters.md): A value becomes a constant in the parsed query, so no cache can confuse two.

@@ -71,3 +71,17 @@ The plain producer is librdkafka from Python, with its messages ready-made, in o
 So it takes 1.3 to 2.2 times as long, and the aim of half is missed. In the profile, making the JSON and its digest took 0.7 s of processor time, the workers' threads that hand it to the library 2.2 s,
 and the library's own threads 2.9 s for both producers together. The library allocates and locks for each message, which `rd_kafka_produce_batch` would partly spare.
 A transaction belongs to one producer, so the holders of the rows cannot send side by side as they do for Delta. A stream's latency was not timed.
+
+With `rd_kafka_produce_batch`, in turns, on the same two cores. Each list is a cold broker and two warm turns, twice.
+
+| | from saved to delivered | plain producer |
+| --- | --- | --- |
+| one message at a time | 5.5, 3.8, 3.7; 6.9, 3.2, 3.5 s | 2.5, 3.3, 1.6; 2.6, 2.5, 2.3 s |
+| a piece at a time | 5.7, 3.2, 3.5; 6.4, 3.3, 3.3 s | 2.7, 2.3, 2.7; 2.4, 2.4, 3.0 s |
+
+That is 6% on warm turns, which is within the noise: the guess that the calls were the cause was wrong. The plain producer is not charged for making JSON, for finding the mark or for warming the broker.
+
+## Three brokers
+
+An independent check ran a stream for 140 s against three brokers with replicated marks. It froze and killed coordinators, cut them off from the controller, and froze and killed writers: 18 faults.
+All 469 versions were there once, and no worker died. Delivery had caught up within 3.2 s of each fault's end, but for 14 s after one broker's restart.

@@ -201,7 +201,9 @@ class Kafka:
     def _await_partitions(self, topic, count):
         def are_led():
             ends = {TopicPartition(topic, partition): OffsetSpec.latest() for partition in range(count)}
-            return not count or not any(it.exception() for it in self.admin.list_offsets(ends).values())
+            # A client goes on asking the leader that it has first heard of.
+            admin = AdminClient({"bootstrap.servers": self.address, "log_level": 0})
+            return not count or not any(it.exception() for it in admin.list_offsets(ends).values())
 
         wait_for("the partitions", lambda: len(self.admin.list_topics(topic).topics[topic].partitions) == count)
         wait_for("their leader", are_led)

@@ -147,6 +147,7 @@ const SANDBOX_TASKS: &[baton_sandbox::Task] = &[
     baton_api::RENDER_TASK,
     baton_delivery::ENCODE_TASK,
     baton_delivery::DELTA_FILES_TASK,
+    baton_delivery::ICEBERG_MANIFESTS_TASK,
 ];
 
 fn main() {

@@ -6,7 +6,7 @@ use baton_catalog::{MAX_OPERATIONS, Range, Revision, Unavailable, Watch};
 use baton_protocol::{listing::Label, record::RunRecord};
 
 use crate::{
-    index::{ACTIVE, DELIVERED, DELTA_TABLES, LISTED, WANTED, id_in, listed_key},
+    index::{ACTIVE, DELIVERED, LAKE_TABLES, LISTED, WANTED, id_in, listed_key},
     mirrors::layout::RUNS,
     registry::{Registry, parse},
 };
@@ -41,11 +41,11 @@ impl Registry {
             .await
     }
 
-    /// Waits until there has been a run with at least so many Delta tables.
-    pub async fn until_delta_tables(&self, least: usize) {
-        let mut watch = Watch::new(self.catalog.clone(), Range::prefix(DELTA_TABLES).keys_only());
-        let is_enough = |key: &String| id_in(key).parse().is_ok_and(|tables: usize| tables >= least);
-        while watch.until(|entries| entries.keys().any(is_enough)).await.is_err() {}
+    /// Waits until there has been a run with this name in place of the connection of a Delta or an Iceberg table.
+    pub async fn until_lake_table(&self, connection: &str) {
+        let mut watch = Watch::new(self.catalog.clone(), Range::prefix(LAKE_TABLES).keys_only());
+        let is_it = |key: &String| id_in(key) == connection;
+        while watch.until(|entries| entries.keys().any(is_it)).await.is_err() {}
     }
 
     /// Reads the runs again that were active when this worker last saw them. At first it reads all, if they are few, so that it can

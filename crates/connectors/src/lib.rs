@@ -69,7 +69,10 @@ pub use snapshot::{
 pub use source::{
     captured::Capture,
     delta::{DELTA_HEAD_TASK, DELTA_LOG_TASK, DeltaHead, delta_head},
-    iceberg::{ICEBERG_TASK, ICEBERG_VARIABLES, places_in_catalog, use_iceberg_catalogs},
+    iceberg::{
+        CatalogError, ICEBERG_TASK, ICEBERG_VARIABLES, IcebergCatalog, iceberg_path, places_in_catalog,
+        use_iceberg_catalogs,
+    },
     kafka::{
         Cutter, Cutting, GroupOffset, GroupReader, KAFKA_VARIABLES, PinnedTopic, Producer, ProducerError, files_of_cut,
         kafka_connections, resume, use_kafka_clusters,

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use baton_catalog::{Catalog, Entry, Revision, Unavailable};
 use baton_frontend::Worker;
 use baton_protocol::{
-    bounds::MAX_DELTA_TABLES,
-    delivery::{REPORTS, Report, delta_connection, kafka_connection},
+    bounds::MAX_LAKE_TABLES,
+    delivery::{REPORTS, Report, delta_connection, iceberg_connection, kafka_connection},
     stored,
 };
 use tokio::time::{sleep, timeout};
@@ -18,9 +18,10 @@ use crate::{
     delta::{Lake, Tables},
     helper::Helper,
     hindrances::is_hindered,
+    iceberg::Catalogs,
     kafka::Brokers,
     restraint::{Restraint, Transaction},
-    sink::{DELTA, KAFKA},
+    sink::{DELTA, ICEBERG, KAFKA, Sink},
     sink_writer::SinkWriter,
 };
 
@@ -32,7 +33,7 @@ const REPORT_GAP: Duration = Duration::from_millis(100);
 /// Each member lengthens the pause between looks by this, so that the catalog's load does not grow with the fleet.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
 
-/// Has the worker stand by as the sink writer of each connection, and be that whenever no other is. For Delta tables it does so from
+/// Has the worker stand by as the sink writer of each connection, and be that whenever no other is. For a lake's tables it does so from
 /// when a run has some.
 pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Connection>, writable: Writable) {
     let writable = Arc::new(writable);
@@ -52,15 +53,20 @@ pub fn start(worker: &Worker, catalog: &Arc<dyn Catalog>, connections: Vec<Conne
         worker.add_readable(&connection.name, connection.readable());
         spawn(serve(worker.clone(), catalog.clone(), connection));
     }
-    let (worker, catalog) = (worker.clone(), catalog.clone());
-    spawn(async move {
-        worker.ready().await;
-        for number in 1..=MAX_DELTA_TABLES {
-            worker.until_delta_tables(number).await;
-            let connection = Connection::of_kind(DELTA, delta_connection(number), Arc::new(Tables::new(lake.clone())));
-            spawn(serve(worker.clone(), catalog.clone(), connection.into()));
-        }
-    });
+    for kind in [DELTA, ICEBERG] {
+        let (worker, catalog, lake) = (worker.clone(), catalog.clone(), lake.clone());
+        spawn(async move {
+            worker.ready().await;
+            for number in 1..=MAX_LAKE_TABLES {
+                let (name, sink): (_, Arc<dyn Sink>) = match kind {
+                    DELTA => (delta_connection(number), Arc::new(Tables::new(lake.clone()))),
+                    _ => (iceberg_connection(number), Arc::new(Catalogs::new(lake.clone()))),
+                };
+                worker.until_lake_table(&name).await;
+                spawn(serve(worker.clone(), catalog.clone(), Connection::of_kind(kind, name, sink).into()));
+            }
+        });
+    }
 }
 
 /// A panic is a broken invariant.

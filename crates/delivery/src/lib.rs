@@ -1,4 +1,4 @@
-//! Delivers saved versions to PostgreSQL, Delta tables and Kafka: exactly once, in order, and never a part of one.
+//! Delivers saved versions to PostgreSQL, Delta and Iceberg tables, and Kafka: exactly once, in order, and never a part of one.
 //!
 //! ```text
 //! run's record ──► Worker::read ──► sink writer ──► begin; stage the rows; commit, with progress v-1 → v
@@ -17,7 +17,7 @@
 //!
 //! # How to add a sink
 //!
-//! 1. Make a folder beside `postgres/`, `delta/` and `kafka/`, and implement the traits of `sink.rs` there. The destination must be able
+//! 1. Make a folder beside `postgres/`, `delta/`, `iceberg/` and `kafka/`, and implement the traits of `sink.rs` there. The destination must be able
 //!    to commit rows together with a compare-and-set of the progress.
 //! 2. Describe it with a `Kind`, add that to `sink::KINDS`, and give it a `Connection`.
 //! 3. Give it a key in `baton-sql`'s `read_sink`. Test it against a real server, as `tests/test_postgres.py` does.
@@ -29,6 +29,7 @@ mod connection;
 mod delta;
 mod helper;
 mod hindrances;
+mod iceberg;
 mod kafka;
 mod lease;
 mod missing_progress;
@@ -43,6 +44,7 @@ mod sink_writer;
 mod transaction;
 mod writable;
 
+pub use self::iceberg::ICEBERG_MANIFESTS_TASK;
 pub use connection::{BadConnection, Connection, Trust};
 pub use delta::DELTA_FILES_TASK;
 pub use lease::start;

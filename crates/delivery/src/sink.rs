@@ -12,14 +12,15 @@ use baton_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{delta, kafka, postgres, transaction::PageRows};
+use crate::{delta, iceberg, kafka, postgres, transaction::PageRows};
 
 /// Every kind of sink.
-pub const KINDS: &[Kind] = &[postgres::KIND, delta::KIND, kafka::KIND];
+pub const KINDS: &[Kind] = &[postgres::KIND, delta::KIND, kafka::KIND, iceberg::KIND];
 /// Their places in that list.
 pub const POSTGRES: usize = 0;
 pub const DELTA: usize = 1;
 pub const KAFKA: usize = 2;
+pub const ICEBERG: usize = 3;
 
 /// A kind of sink.
 pub struct Kind {

@@ -131,9 +131,9 @@ impl Worker {
         self.parts.fleet.known().iter().all(|member| member.has_left() || member.host == self.member().host)
     }
 
-    /// See [`Registry::until_delta_tables`](baton_cluster::Registry::until_delta_tables).
-    pub async fn until_delta_tables(&self, least: usize) {
-        self.parts.registry.until_delta_tables(least).await;
+    /// See [`Registry::until_lake_table`](baton_cluster::Registry::until_lake_table).
+    pub async fn until_lake_table(&self, connection: &str) {
+        self.parts.registry.until_lake_table(connection).await;
     }
 
     /// A run's first sink that goes to this connection: its destination, its position, and its columns as an empty table.

@@ -8,6 +8,7 @@ use std::{
 
 use baton_catalog::Unavailable;
 use baton_cluster::{Reply, Request};
+use baton_connectors::{ICEBERG_VARIABLES, IcebergCatalog};
 use baton_coordinator::DeliveredRequest;
 use baton_digest::Digest;
 use baton_protocol::{
@@ -15,7 +16,10 @@ use baton_protocol::{
     access::Sources,
     bounds::MAX_REPORTED_RUNS,
     copies::Member,
-    delivery::{Destination, Progress, REPORTS, Report, is_delta, is_kafka, operators_name, topic_place, variable},
+    delivery::{
+        Destination, Progress, REPORTS, Report, in_catalog, is_delta, is_iceberg, is_kafka, operators_name,
+        topic_place, variable,
+    },
     record::RunRecord,
     stored,
     view::{Diagnostic, Refusal, RunStatus},
@@ -48,6 +52,17 @@ pub(crate) async fn destinations(
                     check_place(&worker.clearance, &binding, &place)?;
                 }
                 Err(cause) => refuse(cause, "an operator names the roots of tables with --allow-write".into()),
+            }
+        } else if is_iceberg(connection) {
+            // Only the catalog knows where the table is, so that is checked when it is written.
+            let (catalog, _) = in_catalog(table);
+            worker.clearance.check_connection(catalog)?;
+            if !IcebergCatalog::is_known(catalog) {
+                let hint = format!(
+                    "an operator sets {ICEBERG_VARIABLES}{} to its URL, for the workers",
+                    catalog.to_uppercase()
+                );
+                refuse(format!("this worker has no catalog called `{catalog}`"), hint);
             }
         } else if !parts.connections.contains(connection)
             && report(parts, connection).await.map_err(unavailable)?.is_none()

@@ -10,8 +10,8 @@ pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 pub const MAX_RUN_WORKERS: usize = 2048;
 /// The most sinks of one workflow that go to a database or a lake.
 pub const MAX_DESTINATIONS: usize = 64;
-/// The most of those that go to Delta tables.
-pub const MAX_DELTA_TABLES: usize = 16;
+/// The most of those that go to Delta or Iceberg tables.
+pub const MAX_LAKE_TABLES: usize = 16;
 /// The longest path of such a table. It has nothing that JSON would escape.
 pub const MAX_TABLE_PATH_BYTES: usize = 800;
 /// The most that the names in such a sink's key, or its `partition_by`, take as JSON.
@@ -110,7 +110,7 @@ mod tests {
         let (table, partition_by) = (long(MAX_TABLE_PATH_BYTES), destination.key.clone());
         let in_lake = Destination { table, partition_by, key: vec![], ..destination.clone() };
         let destinations =
-            [vec![destination; MAX_DESTINATIONS - MAX_DELTA_TABLES], vec![in_lake; MAX_DELTA_TABLES]].concat();
+            [vec![destination; MAX_DESTINATIONS - MAX_LAKE_TABLES], vec![in_lake; MAX_LAKE_TABLES]].concat();
         let amendment =
             Amendment { id: long(128), version: MOST, table: usize::MAX, rows: DIGEST, by: full(), at_ms: MOST };
         let record = RunRecord {

@@ -19,6 +19,7 @@ use crate::{
 pub const REPORTS: &str = "sink_writers/";
 
 const DELTA: &str = "delta.";
+const ICEBERG: &str = "iceberg.";
 const KAFKA: &str = "kafka.";
 
 /// How a [`topic_place`] begins.
@@ -49,6 +50,26 @@ pub fn delta_connection(number: usize) -> String {
 /// Whether this is a [`delta_connection`].
 pub fn is_delta(connection: &str) -> bool {
     connection.starts_with(DELTA)
+}
+
+/// The same for its Iceberg tables. The catalog is part of each one's [name](catalog_table).
+pub fn iceberg_connection(number: usize) -> String {
+    format!("{ICEBERG}{number}")
+}
+
+/// Whether this is an [`iceberg_connection`].
+pub fn is_iceberg(connection: &str) -> bool {
+    connection.starts_with(ICEBERG)
+}
+
+/// What a [`Destination`] calls an Iceberg table, given the operator's name for the catalog.
+pub fn catalog_table(catalog: &str, table: &str) -> String {
+    format!("{catalog}:{table}")
+}
+
+/// The parts of a [`catalog_table`].
+pub fn in_catalog(name: &str) -> (&str, &str) {
+    name.split_once(':').unwrap_or(("", name))
 }
 
 /// What stands for an operator's connection to Kafka, as one to PostgreSQL may have the same name.
@@ -87,9 +108,9 @@ pub fn variable(connection: &str) -> String {
 pub struct Destination {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database, a [`kafka_connection`] or a [`delta_connection`].
+    /// The name by which the workers know the database, a [`kafka_connection`], a [`delta_connection`] or an [`iceberg_connection`].
     pub connection: String,
-    /// `table` or `schema.table`, a topic, or the path of a Delta table.
+    /// `table` or `schema.table`, a topic, the path of a Delta table, or a [`catalog_table`].
     pub table: String,
     /// The columns by which a row replaces another, or that make a message's key.
     #[serde(default)]
@@ -107,9 +128,9 @@ pub struct Destination {
 pub struct Delivery {
     /// The sink's name.
     pub sink: String,
-    /// The name by which the workers know the database, a [`kafka_connection`] or a [`delta_connection`].
+    /// The name by which the workers know the database, a [`kafka_connection`], a [`delta_connection`] or an [`iceberg_connection`].
     pub connection: String,
-    /// `table` or `schema.table`, a topic, or the path of a Delta table.
+    /// `table` or `schema.table`, a topic, the path of a Delta table, or a [`catalog_table`].
     pub table: String,
     /// The columns by which a row replaces another, or that make a message's key.
     #[serde(default)]
@@ -222,7 +243,11 @@ impl Delivery {
     /// that is how a restore or a failover looks while it lasts.
     pub fn backlog(&self, saved: Version) -> Option<String> {
         let Self { table, connection, version, .. } = self;
-        let place = if is_delta(connection) { format!("`{table}`") } else { format!("`{table}` in `{connection}`") };
+        let place = if is_delta(connection) || is_iceberg(connection) {
+            format!("`{table}`")
+        } else {
+            format!("`{table}` in `{connection}`")
+        };
         let why = self.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
         if *version < saved {
             return Some(format!("{place} has {version} of its {saved} versions{why}"));

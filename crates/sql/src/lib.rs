@@ -22,7 +22,7 @@ mod unique;
 use arrow::datatypes::SchemaRef;
 use baton_plan::Graph;
 use baton_protocol::{
-    delivery::{Destination, delta_connection, kafka_connection},
+    delivery::{Destination, delta_connection, iceberg_connection, kafka_connection},
     params::Params,
     view::Diagnostic,
 };
@@ -225,6 +225,7 @@ impl Workflow {
     /// The sinks that are delivered, each with the line and column of its connection's name or its path. It must have compiled.
     pub fn destinations(&self) -> Vec<(Destination, usize, usize)> {
         let (names, mut delta_tables) = (|all: &[file::Text]| all.iter().map(|it| it.value.to_string()).collect(), 0);
+        let mut iceberg_tables = 0;
         let named = self.sections.sinks.iter().filter_map(|section| {
             let blank = Destination { sink: section.name.value.to_string(), ..Destination::default() };
             if let Some(to) = &section.delta {
@@ -232,6 +233,11 @@ impl Workflow {
                 let table = to.path(&self.sections.params).expect("the path has been checked");
                 let (connection, partition_by) = (delta_connection(delta_tables), names(&to.partition_by));
                 return Some((Destination { connection, table, partition_by, ..blank }, to.path.line, to.path.column));
+            }
+            if let Some(to) = &section.iceberg {
+                iceberg_tables += 1;
+                let (connection, table) = (iceberg_connection(iceberg_tables), to.table.value.to_string());
+                return Some((Destination { connection, table, ..blank }, to.table.line, to.table.column));
             }
             if let Some(to) = &section.kafka {
                 let (connection, table) = (kafka_connection(&to.connection.value), to.topic.value.to_string());

@@ -9,7 +9,7 @@ mod terminal;
 mod why;
 
 use baton_protocol::{
-    delivery::{Delivery, is_delta, is_kafka, operators_name},
+    delivery::{Delivery, is_delta, is_iceberg, is_kafka, operators_name},
     view::{Phase, RunStatus},
 };
 pub use diagnostics::diagnostics;
@@ -62,6 +62,7 @@ pub fn delivery(delivery: &Delivery) -> String {
     let Delivery { sink, connection, table, version, reason, rows_not_taken, values_adjusted, .. } = delivery;
     let (place, limits) = match is_delta(connection) {
         true => (format!("the Delta table {table}"), "Delta holds no nanoseconds"),
+        false if is_iceberg(connection) => (format!("the Iceberg table {table}"), "it holds no nanoseconds"),
         false if is_kafka(connection) => (format!("the topic {table} on {}", operators_name(connection)), ""),
         false => (format!("the table {table} on {connection}"), "PostgreSQL holds no nanoseconds and no U+0000"),
     };

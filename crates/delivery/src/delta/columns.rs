@@ -75,14 +75,18 @@ pub fn added_fields() -> impl Iterator<Item = Field> {
     ADDED_COLUMNS.into_iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, false))
 }
 
+/// All that a table has for the sink.
+pub fn table_fields(target: &Target) -> Fields {
+    added_fields().chain(own_fields(&target.schema)).collect()
+}
+
 fn table_type(target: &Target) -> Value {
-    type_json(&DataType::Struct(Fields::from_iter(added_fields().chain(own_fields(&target.schema)))))
+    type_json(&DataType::Struct(table_fields(target)))
 }
 
 /// The actions that make a table. It asks no more of readers and writers than its types need.
 pub fn creation(target: &Target) -> [Value; 2] {
-    let (schema, random) = (table_type(target).to_string(), format!("{:032x}", rand::random::<u128>()));
-    let id = format!("{}-{}-4{}-a{}-{}", &random[..8], &random[8..12], &random[13..16], &random[17..20], &random[20..]);
+    let (schema, id) = (table_type(target).to_string(), super::random_uuid());
     let protocol = match schema.contains("ype\":\"timestamp_ntz\"") {
         true => json!({
             "minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": ["timestampNtz"], "writerFeatures": ["timestampNtz"],

@@ -28,7 +28,10 @@ use parquet::{
 use serde::{Deserialize, Serialize};
 
 use super::{columns, constant, hashes, statistics};
-use crate::sink::{Result, RetryableFailure};
+use crate::{
+    iceberg,
+    sink::{Result, RetryableFailure},
+};
 
 /// For a program's list of the tasks that a sandbox can do. An empty question asks for the next batch, and any other is a file.
 pub const DELTA_FILES_TASK: Task = Task { name: "delta-files", run: serve };
@@ -49,6 +52,8 @@ pub struct Request {
     pub partition_by: Vec<String>,
     /// Each batch's version, and how many rows that has before it.
     pub batches: Vec<(Version, u64)>,
+    /// That of the table, unless it is a Delta table.
+    pub iceberg_schema: Option<String>,
 }
 
 /// What the task gives.
@@ -164,10 +169,12 @@ fn write_file(request: &Request, partition: Partition, rows: &[RecordBatch]) -> 
     let own = rows[0].schema_ref().fields();
     let fields = columns::added_fields().take(CONSTANTS).map(Arc::new).chain(own.iter().cloned());
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let table = request.iceberg_schema.as_ref().map(|it| serde_json::from_str(it).expect("it has been read as JSON"));
+    let stored = table.as_ref().map_or_else(|| schema.clone(), |it| iceberg::columns::with_ids(&schema, it).into());
     let options = ArrowWriterOptions::new().with_properties(properties()).with_skip_arrow_metadata(true);
     let mut contents = Vec::new();
     let (mut file, factory) =
-        ArrowWriter::try_new_with_options(&mut contents, schema.clone(), options)?.into_serialized_writer()?;
+        ArrowWriter::try_new_with_options(&mut contents, stored, options)?.into_serialized_writer()?;
     let mut count = 0;
     let is_full = |batch: &RecordBatch| {
         count = if count + batch.num_rows() >= GROUP_ROWS { 0 } else { count + batch.num_rows() };
@@ -193,7 +200,9 @@ fn write_file(request: &Request, partition: Partition, rows: &[RecordBatch]) -> 
         writers.into_iter().try_for_each(|writer| writer.close()?.append_to_row_group(&mut group))?;
         group.close()?;
     }
-    let statistics = statistics::of_file(&file.close()?, &schema, rows);
+    let (footer, describe) =
+        (file.close()?, if table.is_some() { iceberg::columns::statistics } else { statistics::for_commit });
+    let statistics = describe(footer.file_metadata().num_rows(), statistics::of_file(&footer, &schema, rows));
     ask(&contents);
     let has_nulls = |&(at, _): &(usize, _)| rows.iter().any(|batch| batch.column(at).null_count() > 0);
     let in_partition =

@@ -4,19 +4,21 @@
 //! until a commit names them. That also has the run's progress (`marks`), and is made only if no other has come since the progress was
 //! read (`session`). So a deposed writer leaves at most some files for a vacuum. If one of those takes a file that a commit names, the
 //! `audit` writes it again.
+//!
+//! Iceberg tables get their files in the same way, through the modules that are public here.
 
 mod audit;
-mod columns;
+pub mod columns;
 mod constant;
 mod files;
 mod hashes;
-mod log;
+pub mod log;
 mod marks;
-mod place;
+pub mod place;
 mod session;
-mod staging;
-mod statistics;
-mod unnamed;
+pub mod staging;
+pub mod statistics;
+pub mod unnamed;
 
 use std::{
     collections::BTreeMap,
@@ -52,7 +54,7 @@ pub const KIND: Kind = Kind {
 
 /// One worker's way to all tables.
 pub struct Lake {
-    worker: Worker,
+    pub worker: Worker,
     writable: Arc<Writable>,
     /// By bucket.
     clients: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>>,
@@ -63,13 +65,15 @@ pub struct Lake {
 }
 
 /// A run's sink that goes to a table.
-struct Target {
+pub struct Target {
     destination: Destination,
     /// Among the run's sinks.
     position: usize,
     /// Its own columns, as an empty table.
     columns: Bytes,
     schema: SchemaRef,
+    /// Only for an Iceberg table.
+    pub layout: Option<staging::Layout>,
 }
 
 impl Lake {
@@ -78,9 +82,9 @@ impl Lake {
         Arc::new(Self { worker, writable, clients: Mutex::default(), logs: Mutex::default(), turns })
     }
 
-    async fn target(&self, id: &str, uid: &str, connection: &str) -> Result<Target> {
+    pub async fn target(&self, id: &str, uid: &str, connection: &str) -> Result<Target> {
         let (destination, position, columns) = self.worker.sink_of(id, uid, connection).await?;
-        Ok(Target { destination, position, schema: schema_of(&columns)?, columns })
+        Ok(Target { destination, position, schema: schema_of(&columns)?, columns, layout: None })
     }
 
     fn log(&self, path: &str) -> Arc<log::Log> {
@@ -100,6 +104,11 @@ impl From<object_store::Error> for RetryableFailure {
     }
 }
 
-fn now_ms() -> i64 {
+pub fn random_uuid() -> String {
+    let random = format!("{:032x}", rand::random::<u128>());
+    format!("{}-{}-4{}-a{}-{}", &random[..8], &random[8..12], &random[13..16], &random[17..20], &random[20..])
+}
+
+pub fn now_ms() -> i64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as i64)
 }

@@ -48,7 +48,7 @@ impl Lake {
         found.expect("it does not panic")
     }
 
-    pub(super) async fn place(&self, path: &str) -> Result<Place> {
+    pub async fn place(&self, path: &str) -> Result<Place> {
         let name = self.locate(path).await.map_err(RetryableFailure::Other)?;
         let (store, key) = match name.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
             Some((bucket, key)) => (self.client(bucket).await?, key),
@@ -87,7 +87,7 @@ impl Place {
     }
 
     pub fn commit(&self, version: u64) -> Path {
-        self.in_log(&format!("{version:020}.json"))
+        self.file(&commit_path(version))
     }
 
     /// Writes a file whole and durably, and gives `false` instead if there is one.
@@ -111,8 +111,13 @@ impl Place {
 
     /// Fails unless this worker can write both files and commits. Another that can then takes over.
     pub async fn try_writing(&self) -> Result<()> {
-        let name = format!("{PROBE}_writing");
-        for file in [self.file(&name), self.in_log(&name)] {
+        self.try_writing_in(&["", &format!("{LOG}/")]).await
+    }
+
+    /// The same for these folders in the table, each with its slash.
+    pub async fn try_writing_in(&self, folders: &[&str]) -> Result<()> {
+        for folder in folders {
+            let file = self.file(&format!("{folder}{PROBE}_writing"));
             let written = in_time(self.store.put(&file, "trial".into())).await;
             written.map_err(|failure| RetryableFailure::Unread(failure.to_string(), Wanted::Writing))?;
             _ = in_time(self.store.delete(&file)).await;
@@ -140,6 +145,11 @@ impl Place {
         }
         Ok(())
     }
+}
+
+/// In the table.
+pub fn commit_path(version: u64) -> String {
+    format!("{LOG}/{version:020}.json")
 }
 
 /// The innermost, as the others only repeat the file's name and the request.

@@ -13,8 +13,7 @@ use baton_protocol::{
     Version,
     delivery::{Delivery, Wanted},
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -23,12 +22,11 @@ use super::{
     Lake, Target,
     audit::{RECIPE, Recipe},
     columns,
-    log::{self, Log, State, in_time},
+    log::{self, Log, State},
     marks::Marks,
     now_ms,
-    place::Place,
-    staging::Staged,
-    unnamed::Unnamed,
+    place::{Place, commit_path},
+    staging::{Staged, Staging, require_files, require_values},
 };
 use crate::{
     sink::{Change, Committed, Receipt, Result, RetryableFailure, Rows, Run, Session, Sink, Traces},
@@ -65,7 +63,7 @@ struct TableSession {
     tables: Tables,
     /// What it says of a table is from after this moment: its opening, or its last commit.
     fresh_from: Mutex<Instant>,
-    staged: Mutex<Option<(SystemTime, Vec<Staged>, Unnamed)>>,
+    staged: Mutex<Option<Staging>>,
 }
 
 /// A table that can take a run's rows.
@@ -146,7 +144,7 @@ impl TableSession {
     async fn append(&self, run: &Run, from: Option<Version>, to: Version, receipt: Option<&Receipt>) -> Result<()> {
         let (target, log) = (self.target(run).await?, self.log(run));
         let (began_at, staged, unnamed) = match self.staged.lock().take() {
-            Some((began_at, staged, unnamed)) => (began_at, staged, Some(unnamed)),
+            Some(Staging { began_at, jobs, unnamed }) => (began_at, jobs, Some(unnamed)),
             None => (SystemTime::now(), Vec::new(), None),
         };
         let (turn, mut seen_at) = (log.turn.lock().await, None::<Instant>);
@@ -154,10 +152,8 @@ impl TableSession {
             self.forget();
             let Checked { state, required } = self.check(run, &target, from).await?;
             let (place, head) = (&state.place, state.head.as_ref());
-            let mut with_nulls = staged.iter().flat_map(|job| &job.written.files).flat_map(|file| &file.with_nulls);
-            if let Some(column) = with_nulls.find(|column| required.contains(column)) {
-                return Err(RetryableFailure::Other(format!("the table allows no NULL in the column `{column}`")));
-            } else if head.is_none() {
+            require_values(&staged, &required)?;
+            if head.is_none() {
                 place.require_free().await?;
             }
             let probing = log.probed.get_or_try_init(|| place.require_put_if_absent()).await;
@@ -176,7 +172,7 @@ impl TableSession {
             let version = head.map_or(0, |head| head.version + 1);
             let lines =
                 actions(run, (&target, head), (to, receipt), &staged).into_iter().map(|action| format!("{action}\n"));
-            unnamed.iter().for_each(Unnamed::keep);
+            unnamed.iter().for_each(|unnamed| _ = unnamed.keep());
             if place.put_new(&place.commit(version), String::from_iter(lines).into()).await? {
                 self.forget();
                 log.has_committed.store(true, Relaxed);
@@ -241,16 +237,11 @@ impl Session for TableSession {
     }
 
     async fn stage(&self, source: &PageRows<'_>, batches: &[Rows<'_>]) -> Result<Vec<u64>> {
-        let (began_at, target, state) =
-            (SystemTime::now(), self.target(source.run).await?, self.state(source.run).await?);
-        let head = state.head.as_ref().ok_or(RetryableFailure::Fenced)?;
-        let unnamed = Unnamed::new(&state.place);
-        let jobs = self.tables.lake.stage(source, batches, (&target, &state.place, head.version), &unnamed).await?;
-        let mut digests = vec![0; batches.len()];
-        for (positions, job) in &jobs {
-            positions.iter().zip(&job.written.digests).for_each(|(&at, &digest)| digests[at] = digest);
-        }
-        *self.staged.lock() = Some((began_at, jobs.into_iter().map(|(_, job)| job).collect(), unnamed));
+        let (target, state) = (self.target(source.run).await?, self.state(source.run).await?);
+        let witness = commit_path(state.head.as_ref().ok_or(RetryableFailure::Fenced)?.version);
+        let (staging, digests) =
+            self.tables.lake.stage(source, batches, (&target, &state.place, Some(&witness))).await?;
+        *self.staged.lock() = Some(staging);
         Ok(digests)
     }
 
@@ -286,19 +277,6 @@ impl Session for TableSession {
 
 fn marks(run: &Run) -> Marks {
     Marks::new(&run.uid, &run.connection)
-}
-
-/// A vacuum may have removed one, a gateway may have answered in the store's place, and a worker may have another disk at that path.
-async fn require_files(place: &Place, staged: &[Staged]) -> Result<()> {
-    let mut looks = Vec::new();
-    for (name, bytes) in staged.iter().flat_map(|job| &job.names) {
-        let look = async move {
-            let is_whole = in_time(place.store.head(&place.file(name))).await?.size == *bytes;
-            if is_whole { Ok(()) } else { Err(RetryableFailure::Other("a new file of the table is not whole".into())) }
-        };
-        looks.push(look.boxed());
-    }
-    stream::iter(looks).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
 }
 
 /// Those of the commit that follows `head`.

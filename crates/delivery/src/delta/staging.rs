@@ -1,14 +1,17 @@
 //! Has a transaction's files written. Each worker writes those of the batches that it has saved, and the sink writer the rest, and
 //! those of any worker that fails.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 use baton_frontend::{DelivererReply, DelivererRequest};
 use baton_protocol::{Version, checkpoint::SinkBatch, codec, copies::Member};
 use baton_sandbox::{Event, Job, Limits};
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, join_all},
     stream,
 };
@@ -39,6 +42,28 @@ const MEMORY_BYTES: usize = 1 << 30;
 const USUAL_BYTES: u64 = 512 << 20;
 /// Between two batches or files.
 const PROCESSOR_TIME: Duration = Duration::from_secs(60);
+const LOOKS_AT_ONCE: usize = 32;
+
+/// A transaction's files.
+pub struct Staging {
+    pub began_at: SystemTime,
+    pub jobs: Vec<Staged>,
+    pub unnamed: Unnamed,
+}
+
+/// What only its catalog knows of an Iceberg table.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Of its folder.
+    pub path: String,
+    /// As JSON, with the ids of its columns.
+    pub schema: String,
+}
+
+impl Layout {
+    /// The folder of its files.
+    pub const DATA: &str = "data/";
+}
 
 /// What one job has written.
 #[derive(Serialize, Deserialize)]
@@ -63,8 +88,9 @@ struct Order {
     id: String,
     uid: String,
     connection: String,
-    /// A version of the table. A worker that does not see it has another disk at that path.
-    witness: u64,
+    /// A file of the table. A worker that does not see it has another disk at that path.
+    witness: Option<String>,
+    layout: Option<Layout>,
     batches: Vec<(Version, SinkBatch)>,
 }
 
@@ -74,14 +100,14 @@ pub fn jobs_at_once(threads: usize, table_bytes: u64) -> usize {
 }
 
 impl Lake {
-    /// Gives each job's outcome, with the positions of its batches.
-    pub(super) async fn stage(
+    /// Also gives the digest of each batch.
+    pub async fn stage(
         &self,
         source: &PageRows<'_>,
         batches: &[Rows<'_>],
-        (target, place, witness): (&Target, &Place, u64),
-        unnamed: &Unnamed,
-    ) -> Result<Vec<(Vec<usize>, Staged)>> {
+        (target, place, witness): (&Target, &Place, Option<&str>),
+    ) -> Result<(Staging, Vec<u64>)> {
+        let mut all = Staging { began_at: SystemTime::now(), jobs: Vec::new(), unnamed: Unnamed::new(place) };
         let mut by_holder = BTreeMap::<String, (Member, Vec<usize>)>::new();
         // A few rows are not worth a file for each worker.
         let is_small = batches.iter().map(|rows| rows.batch.stored_bytes()).sum::<u64>() <= JOB_BYTES / 4;
@@ -90,7 +116,7 @@ impl Lake {
             by_holder.entry(holder.name.clone()).or_insert_with(|| (holder, Vec::new())).1.push(at);
         }
         // After a failure no job begins. Those under way are waited for, so that their files can be removed.
-        let (mut holders, failure) = (Vec::new(), &Mutex::new(None));
+        let (mut holders, failure, unnamed) = (Vec::new(), &Mutex::new(None), &all.unnamed);
         for (holder, held) in by_holder.values() {
             let at_once = jobs_at_once(holder.threads, holder.table_bytes);
             let mut jobs = Vec::new();
@@ -109,8 +135,12 @@ impl Lake {
             }
             holders.push(stream::iter(jobs).buffer_unordered(at_once).collect::<Vec<_>>().boxed());
         }
-        let jobs = join_all(holders).await.into_iter().flatten().flatten().collect();
-        failure.lock().take().map_or(Ok(jobs), Err)
+        let (jobs, mut digests) = (join_all(holders).await, vec![0; batches.len()]);
+        for (positions, job) in jobs.into_iter().flatten().flatten() {
+            positions.iter().zip(&job.written.digests).for_each(|(&at, &digest)| digests[at] = digest);
+            all.jobs.push(job);
+        }
+        failure.lock().take().map_or(Ok((all, digests)), Err)
     }
 
     async fn stage_at(
@@ -118,14 +148,15 @@ impl Lake {
         holder: &Member,
         source: &PageRows<'_>,
         batches: Vec<Rows<'_>>,
-        (target, place, witness): (&Target, &Place, u64),
+        (target, place, witness): (&Target, &Place, Option<&str>),
     ) -> Result<Staged> {
         let (id, uid, connection) = (source.run.id.clone(), source.run.uid.clone(), source.run.connection.clone());
         let order = Order {
             id,
             uid,
             connection,
-            witness,
+            witness: witness.map(Into::into),
+            layout: target.layout.clone(),
             batches: batches.iter().map(|it| (it.version, it.batch.clone())).collect(),
         };
         if holder.name != self.worker.name() {
@@ -147,9 +178,11 @@ impl Lake {
         let order: Order = codec::decode(order).map_err(|error| RetryableFailure::Other(error.to_string()))?;
         let (Order { id, uid, .. }, worker) = (&order, &self.worker);
         let target = self.target(id, uid, &order.connection).await?;
-        let place = self.place(&target.destination.table).await?;
+        let place = self.place(order.layout.as_ref().map_or(&target.destination.table, |it| &it.path)).await?;
         worker.may_write(id, uid, &place.name).await?;
-        in_time(place.store.head(&place.commit(order.witness))).await?;
+        if let Some(witness) = &order.witness {
+            in_time(place.store.head(&place.file(witness))).await?;
+        }
         let (batches, position) = (&order.batches, target.position);
         let read = |at: usize| async move { Ok(worker.sink_rows(id, uid, position, &batches[at].1).await?) }.boxed();
         let staged = worker.on_behalf_of(id, uid, self.write_files(&order, &target, &place, &read)).await;
@@ -185,7 +218,14 @@ impl Lake {
             let batch = of_sink.and_then(|all| all.iter().find(|batch| batch.offset == offset && batch.rows > 0));
             batches.push((version, batch.ok_or_else(differs)?.clone()));
         }
-        let order = Order { id: id.clone(), uid: uid.clone(), connection: connection.clone(), witness: 0, batches };
+        let order = Order {
+            id: id.clone(),
+            uid: uid.clone(),
+            connection: connection.clone(),
+            witness: None,
+            layout: None,
+            batches,
+        };
         let (batches, position) = (&order.batches, target.position);
         let read = |at: usize| async move { Ok(worker.sink_rows(id, uid, position, &batches[at].1).await?) }.boxed();
         let (staged, unnamed) = (self.write_files(&order, &target, place, &read).await?, Unnamed::new(place));
@@ -225,6 +265,7 @@ impl Lake {
             columns: target.columns.clone(),
             partition_by: target.destination.partition_by.clone(),
             batches: batches.clone(),
+            iceberg_schema: order.layout.as_ref().map(|it| it.schema.clone()),
         });
         let memory_bytes = MEMORY_BYTES + 8 * bytes.into_iter().max().unwrap_or(0) as usize;
         let limits = Limits { memory_bytes, processor_time: Some(PROCESSOR_TIME), may_yield: false };
@@ -234,7 +275,9 @@ impl Lake {
         loop {
             let answer = match event {
                 Event::Question(file) if !file.is_empty() => {
-                    let (name, bytes) = (format!("part-{:032x}.parquet", rand::random::<u128>()), file.len() as u64);
+                    let folder = if order.layout.is_some() { Layout::DATA } else { "" };
+                    let (name, bytes) =
+                        (format!("{folder}part-{:032x}.parquet", rand::random::<u128>()), file.len() as u64);
                     unnamed.add(&name);
                     place.store.put(&place.file(&name), file.into()).await?;
                     names.push((name, bytes));
@@ -254,6 +297,28 @@ impl Lake {
             };
             (job, event) = blocking(move || job.answer(&answer).and_then(|()| next(job))).await?;
         }
+    }
+}
+
+/// A vacuum may have removed one, a gateway may have answered in the store's place, and a worker may have another disk at that path.
+pub async fn require_files(place: &Place, staged: &[Staged]) -> Result<()> {
+    let mut looks = Vec::new();
+    for (name, bytes) in staged.iter().flat_map(|job| &job.names) {
+        let look = async move {
+            let is_whole = in_time(place.store.head(&place.file(name))).await?.size == *bytes;
+            if is_whole { Ok(()) } else { Err(RetryableFailure::Other("a new file of the table is not whole".into())) }
+        };
+        looks.push(look.boxed());
+    }
+    stream::iter(looks).buffer_unordered(LOOKS_AT_ONCE).try_collect().await
+}
+
+/// Fails if one of these columns has a NULL.
+pub fn require_values(staged: &[Staged], required: &[String]) -> Result<()> {
+    let mut with_nulls = staged.iter().flat_map(|job| &job.written.files).flat_map(|file| &file.with_nulls);
+    match with_nulls.find(|column| required.contains(column)) {
+        Some(column) => Err(RetryableFailure::Other(format!("the table allows no NULL in the column `{column}`"))),
+        None => Ok(()),
     }
 }
 

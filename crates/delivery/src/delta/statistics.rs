@@ -6,7 +6,8 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     compute::{SortOptions, cast, sort_limit},
     datatypes::{
-        DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, Schema, TimestampMicrosecondType,
+        DataType, Date32Type, Decimal128Type, FieldRef, Float32Type, Float64Type, Int64Type, Schema,
+        TimestampMicrosecondType,
     },
     temporal_conversions::{date32_to_datetime, timestamp_ms_to_datetime},
 };
@@ -24,20 +25,41 @@ struct Statistics<'a> {
     null_count: BTreeMap<&'a str, usize>,
 }
 
+/// What a file has in one column.
+pub struct ColumnStatistics {
+    pub field: FieldRef,
+    pub nulls: usize,
+    /// The least and the greatest, each as an array of one value.
+    pub bounds: Option<[ArrayRef; 2]>,
+}
+
 /// For a file with this `footer` and these columns. The `rows` need not have those that are constant.
-pub fn of_file(footer: &ParquetMetaData, schema: &Schema, rows: &[RecordBatch]) -> String {
-    let mut all = Statistics { num_records: footer.file_metadata().num_rows(), ..Statistics::default() };
-    // A struct's are those of its fields.
-    for field in schema.fields().iter().filter(|field| !matches!(field.data_type(), DataType::Struct(_))) {
+pub fn of_file(footer: &ParquetMetaData, schema: &Schema, rows: &[RecordBatch]) -> Vec<ColumnStatistics> {
+    let of_column = |field: &FieldRef| {
         let (name, groups) = (field.name().as_str(), footer.row_groups());
-        let mut values = rows.iter().filter_map(|batch| batch.column_by_name(name));
-        all.null_count.insert(name, values.clone().map(|column| column.null_count()).sum());
+        let values = rows.iter().filter_map(|batch| batch.column_by_name(name));
+        let bounds = || {
+            let stored = StatisticsConverter::try_new(name, schema, footer.file_metadata().schema_descr()).ok()?;
+            let [least, greatest] = [stored.row_group_mins(groups).ok()?, stored.row_group_maxes(groups).ok()?];
+            Some([extreme(&least, false)?, extreme(&greatest, true)?])
+        };
         // A footer's bounds leave NaN out, which Spark takes for the greatest number.
-        if !field.data_type().is_nested()
-            && !values.any(has_nan)
-            && let Ok(stored) = StatisticsConverter::try_new(name, schema, footer.file_metadata().schema_descr())
-            && let Some(least) = stored.row_group_mins(groups).ok().and_then(|bounds| extreme(&bounds, false))
-            && let Some(greatest) = stored.row_group_maxes(groups).ok().and_then(|bounds| extreme(&bounds, true))
+        let has_bounds = !field.data_type().is_nested() && !values.clone().any(has_nan);
+        let nulls = values.map(|column| column.null_count()).sum();
+        ColumnStatistics { field: field.clone(), nulls, bounds: has_bounds.then(bounds).flatten() }
+    };
+    schema.fields().iter().map(of_column).collect()
+}
+
+/// As JSON.
+pub fn for_commit(rows: i64, columns: Vec<ColumnStatistics>) -> String {
+    let mut all = Statistics { num_records: rows, ..Statistics::default() };
+    // A struct's are those of its fields.
+    for column in columns.iter().filter(|it| !matches!(it.field.data_type(), DataType::Struct(_))) {
+        let name = column.field.name().as_str();
+        all.null_count.insert(name, column.nulls);
+        if let Some([least, greatest]) = &column.bounds
+            && let Some((least, greatest)) = in_json(least, false).zip(in_json(greatest, true))
         {
             all.min_values.insert(name, least);
             all.max_values.insert(name, greatest);
@@ -54,16 +76,19 @@ fn has_nan(values: &ArrayRef) -> bool {
     }
 }
 
-/// The least or the greatest of the row groups' bounds, in JSON.
-fn extreme(bounds: &ArrayRef, is_greatest: bool) -> Option<Box<RawValue>> {
+/// The least or the greatest of the row groups' bounds.
+fn extreme(bounds: &ArrayRef, is_greatest: bool) -> Option<ArrayRef> {
     let bound = sort_limit(bounds, Some(SortOptions { descending: is_greatest, nulls_first: false }), Some(1)).ok()?;
+    bound.is_valid(0).then_some(bound)
+}
+
+fn in_json(bound: &ArrayRef, is_greatest: bool) -> Option<Box<RawValue>> {
     let is_usual = |time: &chrono::NaiveDateTime| (1..=9999).contains(&time.year());
     let text = match bound.data_type() {
-        _ if bound.is_null(0) => return None,
         DataType::Utf8 => json!(bound.as_string::<i32>().value(0)).to_string(),
         DataType::Decimal128(..) => bound.as_primitive::<Decimal128Type>().value_as_string(0),
         DataType::Float32 | DataType::Float64 => {
-            let number = cast(&bound, &DataType::Float64).ok()?.as_primitive::<Float64Type>().value(0);
+            let number = cast(bound, &DataType::Float64).ok()?.as_primitive::<Float64Type>().value(0);
             serde_json::Number::from_f64(number)?.to_string()
         }
         DataType::Date32 => {
@@ -77,7 +102,7 @@ fn extreme(bounds: &ArrayRef, is_greatest: bool) -> Option<Box<RawValue>> {
             format!("\"{time}{}\"", if zone.is_some() { "Z" } else { "" })
         }
         other if other.is_integer() => {
-            cast(&bound, &DataType::Int64).ok()?.as_primitive::<Int64Type>().value(0).to_string()
+            cast(bound, &DataType::Int64).ok()?.as_primitive::<Int64Type>().value(0).to_string()
         }
         _ => return None,
     };

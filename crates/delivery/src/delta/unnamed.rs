@@ -20,9 +20,9 @@ impl Unnamed {
         self.names.lock().push(name.into());
     }
 
-    /// Comes before a commit may name them, even one that seems to fail.
-    pub fn keep(&self) {
-        self.names.lock().clear();
+    /// Comes before a commit may name them, even one that seems to fail. Gives them.
+    pub fn keep(&self) -> Vec<String> {
+        std::mem::take(&mut self.names.lock())
     }
 }
 

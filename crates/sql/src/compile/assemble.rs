@@ -154,6 +154,7 @@ impl Compiler<'_> {
         let (params, sinks) = (&self.sections.params, &self.sections.sinks);
         let earlier = &sinks[..sinks.iter().take_while(|other| other.name.value != sink.name.value).count()];
         self.diagnostics.extend(sink.delta.as_ref().and_then(|delta| delta.check(params, earlier, &schema).err()));
+        self.diagnostics.extend(sink.iceberg.as_ref().and_then(|iceberg| iceberg.check(earlier, &schema).err()));
         Some(Sink {
             name: sink.name.value.to_string(),
             schema,

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DataType, Schema};
 use baton_protocol::{
-    bounds::{MAX_DELTA_TABLES, MAX_DESTINATIONS, MAX_KEY_BYTES, MAX_TABLE_PATH_BYTES},
+    bounds::{MAX_DESTINATIONS, MAX_KEY_BYTES, MAX_LAKE_TABLES, MAX_TABLE_PATH_BYTES},
     delivery::{ADDED_COLUMNS, has_room_for_key},
     params::Params,
     view::Diagnostic,
@@ -42,34 +42,9 @@ impl DeltaSection {
 
     /// The first thing that is wrong with it, given the sinks before.
     pub fn check(&self, params: &Params, earlier: &[SinkSection], schema: &Schema) -> Result<(), Diagnostic> {
-        let (path, tables) = (self.path(params)?, earlier.iter().filter_map(|sink| sink.delta.as_ref()));
-        if let Some(other) = tables.clone().find(|other| other.path(params).is_ok_and(|other| other == path)) {
-            let cause = format!("the sink on line {} goes to this table already", other.path.line);
-            return Err(self.path.diagnostic(cause, "give each sink a table of its own, or join them with UNION ALL"));
-        }
-        if tables.count() >= MAX_DELTA_TABLES
-            || earlier.iter().filter(|it| it.is_delivered()).count() >= MAX_DESTINATIONS
-        {
-            let cause = format!(
-                "at most {MAX_DESTINATIONS} sinks may be delivered, {MAX_DELTA_TABLES} of them to Delta tables"
-            );
-            return Err(self.path.diagnostic(cause, "join sinks with UNION ALL, or split the workflow"));
-        }
-        let names = ADDED_COLUMNS.into_iter().chain(schema.fields().iter().map(|field| field.name().as_str()));
-        let nested = || schema.fields().iter().find_map(|field| unfit_field(field.data_type()));
-        if let Some(name) = unfit_name(names).or_else(nested) {
-            let (added, signs) = (ADDED_COLUMNS.join(", "), String::from_iter(&NOT_IN_NAMES[1..8]));
-            let hint = format!(
-                "rename it: names must differ in more than case, also from {added}, and have no space or {signs}"
-            );
-            return Err(self.path.diagnostic(format!("the table cannot have a column or field `{name}`"), hint));
-        }
-        for field in schema.fields() {
-            if let Err(unsupported) = baton_types::in_delta(field.data_type()) {
-                let cause = format!("the column `{}` has {unsupported}", field.name());
-                return Err(self.path.diagnostic(cause, "CAST it to a text or a number"));
-            }
-        }
+        let (path, mut tables) = (self.path(params)?, earlier.iter().filter_map(|sink| sink.delta.as_ref()));
+        let same = tables.find(|other| other.path(params).is_ok_and(|other| other == path));
+        check_in_lake(&self.path, same.map(|other| &other.path), earlier, schema)?;
         if !has_room_for_key(&Vec::from_iter(self.partition_by.iter().map(|column| &*column.value))) {
             let hint = format!("its list may take {MAX_KEY_BYTES} bytes in JSON");
             return Err(self.partition_by[0].diagnostic("this `partition_by` is too long", hint));
@@ -86,6 +61,42 @@ impl DeltaSection {
             Err(column.diagnostic(cause, "use a text, a date, a boolean, or an integer that a BIGINT can hold"))
         })
     }
+}
+
+/// What holds for an Iceberg table too. `same` is where an earlier sink names the same `table`.
+pub fn check_in_lake(
+    table: &Text,
+    same: Option<&Text>,
+    earlier: &[SinkSection],
+    schema: &Schema,
+) -> Result<(), Diagnostic> {
+    if let Some(other) = same {
+        let cause = format!("the sink on line {} goes to this table already", other.line);
+        return Err(table.diagnostic(cause, "give each sink a table of its own, or join them with UNION ALL"));
+    }
+    if earlier.iter().filter(|it| it.is_in_lake()).count() >= MAX_LAKE_TABLES
+        || earlier.iter().filter(|it| it.is_delivered()).count() >= MAX_DESTINATIONS
+    {
+        let cause = format!(
+            "at most {MAX_DESTINATIONS} sinks may be delivered, {MAX_LAKE_TABLES} of them to Delta or Iceberg tables"
+        );
+        return Err(table.diagnostic(cause, "join sinks with UNION ALL, or split the workflow"));
+    }
+    let names = ADDED_COLUMNS.into_iter().chain(schema.fields().iter().map(|field| field.name().as_str()));
+    let nested = || schema.fields().iter().find_map(|field| unfit_field(field.data_type()));
+    if let Some(name) = unfit_name(names).or_else(nested) {
+        let (added, signs) = (ADDED_COLUMNS.join(", "), String::from_iter(&NOT_IN_NAMES[1..8]));
+        let hint =
+            format!("rename it: names must differ in more than case, also from {added}, and have no space or {signs}");
+        return Err(table.diagnostic(format!("the table cannot have a column or field `{name}`"), hint));
+    }
+    for field in schema.fields() {
+        if let Err(unsupported) = baton_types::in_delta(field.data_type()) {
+            let cause = format!("the column `{}` has {unsupported}", field.name());
+            return Err(table.diagnostic(cause, "CAST it to a text or a number"));
+        }
+    }
+    Ok(())
 }
 
 fn unfit_name<'a>(mut names: impl Iterator<Item = &'a str>) -> Option<&'a str> {

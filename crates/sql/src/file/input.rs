@@ -122,7 +122,7 @@ impl Sections {
         self.define(Definition::new(name, kind, source));
     }
 
-    fn read_connected_table(&mut self, value: &Yaml, what: &str) -> Option<ConnectedTable> {
+    pub(super) fn read_connected_table(&mut self, value: &Yaml, what: &str) -> Option<ConnectedTable> {
         let [connection, table] = self.fields(Some(value), what, ["connection", "table"]);
         let (connection, table) =
             (self.required(&value.text, "connection", connection), self.required(&value.text, "table", table));

@@ -4,6 +4,7 @@ mod assembled;
 mod delta;
 mod destination;
 mod functions;
+mod iceberg_sink;
 mod input;
 mod input_edits;
 mod model;

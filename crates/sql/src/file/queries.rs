@@ -28,6 +28,7 @@ impl Sections {
                 order_by: Vec::new(),
                 destination: None,
                 delta: None,
+                iceberg: None,
                 kafka: None,
             });
         }

@@ -14,6 +14,7 @@ use super::{
     assembled::Inclusion,
     delta::DeltaSection,
     destination::DestinationSection,
+    iceberg_sink::IcebergSection,
     topic_sink::TopicSection,
     yaml::{self, Shape, Yaml},
 };
@@ -117,12 +118,17 @@ pub struct SinkSection {
     pub order_by: Vec<Text>,
     pub destination: Option<DestinationSection>,
     pub delta: Option<DeltaSection>,
+    pub iceberg: Option<IcebergSection>,
     pub kafka: Option<TopicSection>,
 }
 
 impl SinkSection {
     pub fn is_delivered(&self) -> bool {
-        self.destination.is_some() || self.delta.is_some() || self.kafka.is_some()
+        self.destination.is_some() || self.is_in_lake() || self.kafka.is_some()
+    }
+
+    pub fn is_in_lake(&self) -> bool {
+        self.delta.is_some() || self.iceberg.is_some()
     }
 }
 
@@ -231,18 +237,19 @@ impl Sections {
     }
 
     fn read_sink(&mut self, name: &Text, sink: &Yaml) {
-        let [from, order_by, postgres, delta, kafka] =
-            self.fields(Some(sink), "a sink", ["from", "order_by", "postgres", "delta", "kafka"]);
-        if let Some(second) = [postgres, delta, kafka].into_iter().flatten().nth(1) {
+        let [from, order_by, postgres, delta, iceberg, kafka] =
+            self.fields(Some(sink), "a sink", ["from", "order_by", "postgres", "delta", "iceberg", "kafka"]);
+        if let Some(second) = [postgres, delta, iceberg, kafka].into_iter().flatten().nth(1) {
             self.diagnostics
                 .push(second.text.diagnostic("a sink has one destination", "add a sink with the same `from`"));
         }
         let delta = delta.and_then(|delta| self.read_delta(delta));
+        let iceberg = iceberg.and_then(|iceberg| self.read_iceberg_sink(iceberg));
         let kafka = kafka.and_then(|kafka| self.read_topic_sink(kafka));
         let destination = postgres.and_then(|postgres| self.read_destination(name, postgres));
         let order_by = order_by.map(|columns| self.column_names(columns)).unwrap_or_default();
         if let Some(from) = self.required(name, "from", from).and_then(|from| self.scalar(from, "a table's name")) {
-            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination, delta, kafka });
+            self.sinks.push(SinkSection { name: name.clone(), from, order_by, destination, delta, iceberg, kafka });
         }
     }
 

@@ -1,6 +1,7 @@
 //! Iceberg tables. The `iceberg` crate parses their metadata, and that gives a manifest. Deletes of every kind become
 //! positions in that manifest, so the data files are read like a Delta table's. See journal/iceberg.md.
 
+mod client;
 mod columns;
 mod deletes;
 mod equality;
@@ -15,7 +16,11 @@ use baton_sandbox::Task;
 use baton_types::ConnectedTable;
 
 use self::replay::{Metadata, Request};
-pub use self::rest::{ICEBERG_VARIABLES, use_iceberg_catalogs};
+pub use self::{
+    client::{CatalogError, IcebergCatalog},
+    places::plain as iceberg_path,
+    rest::{ICEBERG_VARIABLES, use_iceberg_catalogs},
+};
 use super::{Survey, join, table};
 use crate::{
     File, InputError, InputSpec, ListedBytes,

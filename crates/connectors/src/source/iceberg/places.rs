@@ -33,7 +33,7 @@ impl Places {
 }
 
 /// As a data root is written. Unlike a URL's, the path has no escapes.
-pub(super) fn plain(uri: &str) -> String {
+pub fn plain(uri: &str) -> String {
     let uri = uri.trim_end_matches('/');
     match uri.split_once(':') {
         Some(("file", path)) => format!("/{}", path.trim_start_matches('/')),

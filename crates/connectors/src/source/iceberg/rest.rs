@@ -21,25 +21,35 @@ pub const ICEBERG_VARIABLES: &str = "BATON_ICEBERG_";
 
 static CATALOGS: OnceLock<HashMap<String, String>> = OnceLock::new();
 
-const TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Gives this process its catalogs, from among these variables.
 pub fn use_iceberg_catalogs(variables: impl Iterator<Item = (String, String)>) {
     CATALOGS.get_or_init(|| variables.filter(|(name, _)| name.starts_with(ICEBERG_VARIABLES)).collect());
 }
 
+pub(super) fn variable_of(connection: &str) -> String {
+    format!("{ICEBERG_VARIABLES}{}", connection.to_ascii_uppercase())
+}
+
+/// The properties of a connection, with its `uri`.
+pub(super) fn settings(connection: &str) -> Option<HashMap<String, String>> {
+    let url = Url::parse(CATALOGS.get()?.get(&variable_of(connection))?).ok();
+    let mut url = url.filter(|url| matches!(url.scheme(), "http" | "https"))?;
+    let mut properties = HashMap::from_iter(url.query_pairs().into_owned());
+    url.set_query(None);
+    properties.insert(REST_CATALOG_PROP_URI.into(), url.as_str().trim_end_matches('/').into());
+    Some(properties)
+}
+
 /// Messages call the table `path`.
 pub(super) fn load(ConnectedTable { connection, table }: &ConnectedTable, path: &str) -> Result<TableMetadata> {
-    let variable = format!("{ICEBERG_VARIABLES}{}", connection.to_ascii_uppercase());
-    let url = CATALOGS.get().and_then(|urls| Url::parse(urls.get(&variable)?).ok());
-    let mut url = url.filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
+    let variable = variable_of(connection);
+    let properties = settings(connection).ok_or_else(|| {
         let advice =
             format!("an operator sets {variable} to its URL, such as https://host/api/catalog?warehouse=claims");
         InputError::path(path, format!("needs the catalog `{connection}`; {advice}"))
     })?;
-    let mut properties = HashMap::from_iter(url.query_pairs().into_owned());
-    url.set_query(None);
-    properties.insert(REST_CATALOG_PROP_URI.into(), url.as_str().trim_end_matches('/').into());
     let client = s3::client().timeout(TIMEOUT).build().map_err(|error| InputError::unsettled(path, error))?;
     let (name, table) = (connection.clone(), table.clone());
     let loaded = s3::wait(async move {

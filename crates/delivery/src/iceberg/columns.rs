@@ -1,0 +1,176 @@
+//! A sink's columns in a table. Their values are those of a Delta table, but readers find a column by its id.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray},
+    compute::cast,
+    datatypes::{DataType, Decimal128Type, Field, Fields, Int32Type, Schema},
+};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::delta::statistics::ColumnStatistics;
+
+/// The keys of a type's JSON that say what it holds.
+const MEANINGFUL: [&str; 9] =
+    ["type", "name", "required", "fields", "element", "element-required", "key", "value", "value-required"];
+
+/// Of a file, for its manifest.
+#[derive(Serialize, Deserialize)]
+pub struct Statistics {
+    pub rows: u64,
+    pub columns: Vec<OfColumn>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OfColumn {
+    pub name: String,
+    pub nulls: u64,
+    /// The least and the greatest, in the specification's binary form.
+    pub bounds: Option<[Vec<u8>; 2]>,
+}
+
+/// The schema of a new table with these columns.
+pub fn creation(columns: &Fields) -> Value {
+    let mut schema = type_json(&DataType::Struct(columns.clone()), &mut 0);
+    schema["schema-id"] = 0.into();
+    schema
+}
+
+/// Gives the columns of the table that may not be NULL, or else why it cannot take the sink's rows.
+pub fn check(schema: &Value, columns: &Fields) -> Result<Vec<String>, String> {
+    let (wanted, mut required) = (creation(columns), Vec::new());
+    for column in fields(schema) {
+        let name = column["name"].as_str().unwrap_or_default();
+        let own = named(&wanted, name).ok_or(format!("the table has a column `{name:.100}`, which the sink lacks"))?;
+        let [theirs, ours] = [column, own].map(|it| without_ids(&it["type"]));
+        if theirs != ours {
+            let [theirs, ours] = [theirs, ours].map(|it| it.as_str().map_or_else(|| it.to_string(), Into::into));
+            return Err(format!("the column `{name:.100}` is {theirs:.130} in the table, and {ours:.130} in the sink"));
+        }
+        required.extend((column["required"] == true).then(|| name.into()));
+    }
+    match columns.iter().find(|own| named(schema, own.name()).is_none()) {
+        Some(own) => Err(format!("the table lacks the column `{}`", own.name())),
+        None => Ok(required),
+    }
+}
+
+/// A file's columns, with the ids that they have in a table's `schema` which has passed the [`check`].
+pub fn with_ids(file: &Schema, schema: &Value) -> Schema {
+    Schema::new(fields_with_ids(file.fields(), schema))
+}
+
+fn fields_with_ids(own: &Fields, of_struct: &Value) -> Fields {
+    let with_id = |field: &Arc<Field>| {
+        let theirs = named(of_struct, field.name()).expect("the table has each column");
+        field_with_id(field, &theirs["id"], &theirs["type"])
+    };
+    own.iter().map(with_id).collect()
+}
+
+fn field_with_id(field: &Field, id: &Value, theirs: &Value) -> Field {
+    let data_type = match field.data_type() {
+        DataType::Int8 | DataType::Int16 => DataType::Int32,
+        DataType::Struct(fields) => DataType::Struct(fields_with_ids(fields, theirs)),
+        DataType::List(item) => DataType::List(field_with_id(item, &theirs["element-id"], &theirs["element"]).into()),
+        DataType::Map(entries, is_sorted) if let DataType::Struct(pair) = entries.data_type() => {
+            let parts = pair.iter().zip(["key", "value"]);
+            let pair = parts.map(|(field, part)| field_with_id(field, &theirs[format!("{part}-id")], &theirs[part]));
+            DataType::Map(Field::new(entries.name(), DataType::Struct(pair.collect()), false).into(), *is_sorted)
+        }
+        other => other.clone(),
+    };
+    let metadata = std::collections::HashMap::from([(PARQUET_FIELD_ID_META_KEY.to_owned(), id.to_string())]);
+    Field::new(field.name(), data_type, field.is_nullable()).with_metadata(metadata)
+}
+
+/// As JSON. A manifest counts the NULLs of leaves, so it says nothing of a nested column.
+pub fn statistics(rows: i64, columns: Vec<ColumnStatistics>) -> String {
+    let columns = columns.into_iter().filter(|it| !it.field.data_type().is_nested()).map(|it| OfColumn {
+        name: it.field.name().clone(),
+        nulls: it.nulls as u64,
+        bounds: it.bounds.and_then(|[least, greatest]| Some([binary(&least)?, binary(&greatest)?])),
+    });
+    serde_json::to_string(&Statistics { rows: rows as u64, columns: columns.collect() }).expect("they are plain data")
+}
+
+fn binary(bound: &ArrayRef) -> Option<Vec<u8>> {
+    Some(match bound.data_type() {
+        DataType::Boolean => vec![bound.as_boolean().value(0).into()],
+        DataType::Utf8 => bound.as_string::<i32>().value(0).into(),
+        DataType::Decimal128(..) => bound.as_primitive::<Decimal128Type>().value(0).to_be_bytes().into(),
+        DataType::Int8 | DataType::Int16 => {
+            cast(bound, &DataType::Int32).ok()?.as_primitive::<Int32Type>().value(0).to_le_bytes().into()
+        }
+        other => {
+            let (data, width) = (bound.to_data(), other.primitive_width()?);
+            data.buffers()[0][data.offset() * width..][..width].into()
+        }
+    })
+}
+
+fn fields(of_struct: &Value) -> impl Iterator<Item = &Value> {
+    of_struct["fields"].as_array().into_iter().flatten()
+}
+
+fn named<'a>(of_struct: &'a Value, name: &str) -> Option<&'a Value> {
+    fields(of_struct).find(|field| field["name"] == name)
+}
+
+fn without_ids(value: &Value) -> Value {
+    match value {
+        Value::Array(items) => items.iter().map(without_ids).collect(),
+        Value::Object(entries) => {
+            let kept = entries.iter().filter(|(key, _)| MEANINGFUL.contains(&key.as_str()));
+            Value::Object(kept.map(|(key, inner)| (key.clone(), without_ids(inner))).collect())
+        }
+        Value::String(name) if name.starts_with("decimal(") => name.replace(' ', "").into(),
+        other => other.clone(),
+    }
+}
+
+/// A type from [`in_delta`](baton_types::in_delta), with ids that follow the `last`.
+fn type_json(data_type: &DataType, last: &mut u32) -> Value {
+    let mut take = |count: usize| {
+        *last += count as u32;
+        *last + 1 - count as u32
+    };
+    let name = match data_type {
+        DataType::Struct(fields) => {
+            let numbered = fields.iter().zip(take(fields.len())..);
+            let fields = numbered.map(|(it, id)| {
+                json!({"id": id, "name": it.name(), "required": false, "type": type_json(it.data_type(), last)})
+            });
+            return json!({"type": "struct", "fields": Vec::from_iter(fields)});
+        }
+        DataType::List(item) => {
+            let id = take(1);
+            let element = type_json(item.data_type(), last);
+            return json!({"type": "list", "element-id": id, "element": element, "element-required": false});
+        }
+        DataType::Map(entries, _) => {
+            let pair = type_json(entries.data_type(), last);
+            let (key, value) = (&pair["fields"][0], &pair["fields"][1]);
+            return json!({
+                "type": "map", "key-id": key["id"], "key": key["type"], "value-id": value["id"], "value": value["type"],
+                "value-required": false,
+            });
+        }
+        DataType::Decimal128(digits, scale) => return format!("decimal({digits},{scale})").into(),
+        DataType::Boolean => "boolean",
+        DataType::Int8 | DataType::Int16 | DataType::Int32 => "int",
+        DataType::Int64 => "long",
+        DataType::Float32 => "float",
+        DataType::Float64 => "double",
+        DataType::Utf8 => "string",
+        DataType::Binary => "binary",
+        DataType::Date32 => "date",
+        DataType::Timestamp(_, Some(_)) => "timestamptz",
+        DataType::Timestamp(_, None) => "timestamp",
+        other => unreachable!("no table has {other}"),
+    };
+    name.into()
+}
