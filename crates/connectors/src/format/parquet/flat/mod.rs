@@ -7,6 +7,7 @@
 mod narrow;
 mod pages;
 pub(super) mod runs;
+mod spread;
 mod views;
 
 use arrow::{
@@ -23,7 +24,8 @@ use parquet::{
 use self::{
     narrow::Narrow,
     pages::{Contents, Encoded, Pages},
-    runs::{Run, Runs},
+    runs::Runs,
+    spread::spread,
     views::Views,
 };
 use super::pages::GroupPages;
@@ -75,8 +77,8 @@ trait Values: Send + Sized {
     /// Takes so many values in Parquet's plain encoding from the front of `bytes`.
     fn add_plain(&mut self, bytes: &mut Bytes, count: usize) -> Option<()>;
 
-    /// Adds the entries at these positions.
-    fn add_entries(&mut self, dictionary: &mut Self, positions: Run) -> Option<()>;
+    /// Adds the entries at the next so many `positions`.
+    fn add_entries(&mut self, dictionary: &mut Self, positions: &mut Runs, count: usize) -> Option<()>;
 
     /// The values from `start` on are those of the rows whose level is 1. Moves each to its row, and fills the others.
     fn spread(&mut self, start: usize, levels: Levels);
@@ -125,16 +127,10 @@ impl<V: Values> Decoder<V> {
             let words = self.levels.as_mut().map_or(Some(Vec::new()), |levels| levels.bits(most))?;
             let present =
                 if words.is_empty() { most } else { words.iter().map(|word| word.count_ones() as usize).sum() };
-            let mut count = present;
             match &mut self.encoded {
-                Encoded::Plain(bytes) => out.add_plain(bytes, count)?,
-                Encoded::Indices(indices) => {
-                    while count > 0 {
-                        let positions = indices.next(count)?;
-                        count -= positions.len();
-                        out.add_entries(self.dictionary.as_mut()?, positions)?;
-                    }
-                }
+                Encoded::Plain(bytes) => out.add_plain(bytes, present)?,
+                Encoded::Indices(_) if present == 0 => {}
+                Encoded::Indices(indices) => out.add_entries(self.dictionary.as_mut()?, indices, present)?,
             }
             if present == most {
                 valid.append_n(most, true);
@@ -165,35 +161,23 @@ impl<V: Values> Decoder<V> {
     }
 }
 
-/// See [`Values::add_entries`].
-fn add_entries<T: Copy + Default>(values: &mut Vec<T>, entries: &[T], positions: Run) -> Option<()> {
-    #[cold]
-    fn miss<T: Default>(are_there: &mut bool) -> T {
-        *are_there = false;
-        T::default()
+/// Runs `kernel` compiled for AVX2, if the processor has that. Only what is inlined gains.
+#[inline(always)]
+fn vectorised<R>(kernel: impl FnOnce() -> R) -> R {
+    #[cfg(target_arch = "x86_64")]
+    if has_avx2() {
+        #[target_feature(enable = "avx2,popcnt")]
+        fn with_avx2<R>(kernel: impl FnOnce() -> R) -> R {
+            kernel()
+        }
+        // SAFETY: the processor has both.
+        return unsafe { with_avx2(kernel) };
     }
-    let mut are_there = true;
-    let mut entry = |position: u32| entries.get(position as usize).copied().unwrap_or_else(|| miss(&mut are_there));
-    match positions {
-        Run::Repeated(position, count) => values.resize(values.len() + count, entry(position)),
-        Run::Values(positions) => values.extend(positions.iter().map(|&position| entry(position))),
-    }
-    are_there.then_some(())
+    kernel()
 }
 
-/// See [`Values::spread`].
-fn spread<T: Copy + Default>(values: &mut Vec<T>, start: usize, (words, rows): Levels) {
-    let (mut end, mut own) = (values.len(), [T::default(); 128]);
-    values.resize(start + rows, T::default());
-    for (at, &(mut word)) in words.iter().enumerate().rev() {
-        // The first of `own` stays the filling.
-        let (count, mut taken) = (word.count_ones() as usize, 0);
-        own[1..=count].copy_from_slice(&values[end - count..end]);
-        end -= count;
-        for slot in &mut values[start + 64 * at..start + rows.min(64 * at + 64)] {
-            let level = word as usize & 1;
-            (taken, word) = (taken + level, word >> 1);
-            *slot = own[taken * level % 128];
-        }
-    }
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt")
 }

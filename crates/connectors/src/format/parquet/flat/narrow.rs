@@ -8,7 +8,7 @@ use arrow::{
 };
 use bytes::{Buf, Bytes};
 
-use super::{Run, Values};
+use super::{Runs, Values, vectorised};
 
 pub(super) struct Narrow {
     slots: Slots,
@@ -56,30 +56,53 @@ impl Slots {
         }
     }
 
+    #[inline]
     fn widen(&mut self, bits: u32) {
         if bits > self.bits() {
-            let mut wider = Self::new(bits, with_values!(&self, |values| values.capacity()));
-            with_values!(&self, |values| wider.extend(values.iter().map(|&value| i64::from(value))));
-            *self = wider;
+            *self = self.wider(bits);
         }
+    }
+
+    fn wider(&self, bits: u32) -> Self {
+        let mut wider = Self::new(bits, with_values!(self, |values| values.capacity()));
+        with_values!(self, |values| wider.extend(values.iter().map(|&value| i64::from(value))));
+        wider
     }
 
     /// The values must fit.
-    fn extend(&mut self, new: impl Iterator<Item = i64>) {
+    #[inline(always)]
+    fn extend(&mut self, new: impl ExactSizeIterator<Item = i64>) {
+        /// `Vec::extend` would not be inlined.
+        #[inline(always)]
+        fn append<T: Copy + Default>(values: &mut Vec<T>, new: impl ExactSizeIterator<Item = T>) {
+            let start = values.len();
+            values.resize(start + new.len(), T::default());
+            for (slot, value) in values[start..].iter_mut().zip(new) {
+                *slot = value;
+            }
+        }
         match self {
-            Self::I8(values) => values.extend(new.map(|value| value as i8)),
-            Self::I16(values) => values.extend(new.map(|value| value as i16)),
-            Self::I32(values) => values.extend(new.map(|value| value as i32)),
-            Self::I64(values) => values.extend(new),
+            Self::I8(values) => append(values, new.map(|value| value as i8)),
+            Self::I16(values) => append(values, new.map(|value| value as i16)),
+            Self::I32(values) => append(values, new.map(|value| value as i32)),
+            Self::I64(values) => append(values, new),
         }
     }
+}
 
-    fn add(&mut self, new: impl Iterator<Item = i64> + Clone) {
-        // The highest bit that differs from the one below it is the sign of the shortest form.
-        let changes = new.clone().fold(0, |changes, value| changes | (value ^ value << 1));
-        self.widen(i64::BITS - changes.leading_zeros());
-        self.extend(new);
-    }
+/// Adds the values in so many bytes, a piece at a time, so that the second pass finds them in the nearest cache.
+macro_rules! add_plain {
+    ($slots:expr, $bytes:expr, $plain:ty) => {
+        for piece in $bytes.as_chunks().0.chunks(1024) {
+            // The highest bit that differs from the one below it is the sign of the shortest form.
+            let mut changes = 0;
+            for &bytes in piece {
+                changes |= <$plain>::from_le_bytes(bytes) ^ <$plain>::from_le_bytes(bytes) << 1;
+            }
+            $slots.widen(<$plain>::BITS - <$plain>::leading_zeros(changes));
+            $slots.extend(piece.iter().map(|&bytes| <$plain>::from_le_bytes(bytes) as i64));
+        }
+    };
 }
 
 impl Narrow {
@@ -99,23 +122,26 @@ impl Values for Narrow {
 
     fn add_plain(&mut self, bytes: &mut Bytes, count: usize) -> Option<()> {
         let plain = bytes.get(..count * self.plain_bytes)?;
-        match self.plain_bytes {
-            4 => self.slots.add(plain.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes).into())),
-            _ => self.slots.add(plain.as_chunks().0.iter().map(|&bytes| i64::from_le_bytes(bytes))),
-        }
+        vectorised(
+            #[inline(always)]
+            || match self.plain_bytes {
+                4 => add_plain!(self.slots, plain, i32),
+                _ => add_plain!(self.slots, plain, i64),
+            },
+        );
         bytes.advance(plain.len());
         Some(())
     }
 
-    fn add_entries(&mut self, dictionary: &mut Self, positions: Run) -> Option<()> {
+    fn add_entries(&mut self, dictionary: &mut Self, positions: &mut Runs, count: usize) -> Option<()> {
         use Slots::*;
         self.slots.widen(dictionary.slots.bits());
         dictionary.slots.widen(self.slots.bits());
         match (&mut self.slots, &dictionary.slots) {
-            (I8(values), I8(entries)) => super::add_entries(values, entries, positions),
-            (I16(values), I16(entries)) => super::add_entries(values, entries, positions),
-            (I32(values), I32(entries)) => super::add_entries(values, entries, positions),
-            (I64(values), I64(entries)) => super::add_entries(values, entries, positions),
+            (I8(values), I8(entries)) => positions.look_up(entries, count, values),
+            (I16(values), I16(entries)) => positions.look_up(entries, count, values),
+            (I32(values), I32(entries)) => positions.look_up(entries, count, values),
+            (I64(values), I64(entries)) => positions.look_up(entries, count, values),
             _ => unreachable!("both have been made equally wide"),
         }
     }

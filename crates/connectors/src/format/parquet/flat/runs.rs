@@ -4,8 +4,15 @@ use std::{cmp::Ordering, ops::Range};
 
 use bytes::{Buf, Bytes};
 
+use super::vectorised;
+
 /// Bit-packed values come in groups of eight. So many groups are unpacked at a time.
 const GROUPS: usize = 64;
+
+/// The longest run whose header is one byte.
+const SHORT_RUN: usize = 63;
+/// A short run is written in pieces of so many values, and what is too much is taken back.
+const PIECE: usize = 16;
 
 /// Reads the values in one part of a page.
 pub(in super::super) struct Runs {
@@ -22,13 +29,13 @@ pub(in super::super) struct Runs {
 }
 
 #[derive(Clone, Copy)]
-pub(in super::super) enum Run<'a> {
+enum Run<'a> {
     Repeated(u32, usize),
     Values(&'a [u32]),
 }
 
 impl Run<'_> {
-    pub fn len(&self) -> usize {
+    fn len(&self) -> usize {
         match self {
             Self::Repeated(_, count) => *count,
             Self::Values(values) => values.len(),
@@ -52,8 +59,8 @@ impl Runs {
     }
 
     /// The next values: at least one, and at most `most`. Gives `None` if there are no more.
-    #[inline]
-    pub fn next(&mut self, most: usize) -> Option<Run<'_>> {
+    #[inline(always)]
+    fn next(&mut self, most: usize) -> Option<Run<'_>> {
         while self.unread.is_empty() && self.repeated.1 == 0 {
             if self.packed > 0 { self.unpack() } else { self.begin_run() }?;
         }
@@ -65,6 +72,60 @@ impl Runs {
         let given = self.unread.start..self.unread.end.min(self.unread.start + most);
         self.unread.start = given.end;
         Some(Run::Values(&self.unpacked.as_flattened()[given]))
+    }
+
+    /// Adds the `entries` whose positions are the next so many values. Gives `None` if one is not there, or missing.
+    pub fn look_up<T: Copy + Default>(&mut self, entries: &[T], count: usize, values: &mut Vec<T>) -> Option<()> {
+        #[cold]
+        fn miss<T: Default>(are_there: &mut bool) -> T {
+            *are_there = false;
+            T::default()
+        }
+        let (end, mut are_there) = (values.len() + count, true);
+        let mut entry = |at: u32| entries.get(at as usize).copied().unwrap_or_else(|| miss(&mut are_there));
+        vectorised(
+            #[inline(always)]
+            || {
+                while values.len() < end {
+                    self.short_runs(end - values.len(), |position, count| {
+                        let (piece, end) = ([entry(position); PIECE], values.len() + count);
+                        while values.len() < end {
+                            values.extend_from_slice(&piece);
+                        }
+                        values.truncate(end);
+                    });
+                    match self.next(end - values.len())? {
+                        Run::Repeated(position, count) => values.resize(values.len() + count, entry(position)),
+                        Run::Values(positions) => values.extend(positions.iter().map(|&position| entry(position))),
+                    }
+                }
+                Some(())
+            },
+        )?;
+        are_there.then_some(())
+    }
+
+    /// Gives `each` the value and the length of the short repeated runs that come next, and stops well before `most` values.
+    /// The keys of a table of details repeat a dozen times, so a header is read as often as a word of packed values.
+    #[inline(always)]
+    fn short_runs(&mut self, mut most: usize, mut each: impl FnMut(u32, usize)) {
+        if !self.is_between_runs() {
+            return;
+        }
+        let (value_bytes, mut rest) = (self.width.div_ceil(8), &self.bytes[..]);
+        let mask = (1_u64 << (8 * value_bytes)) - 1;
+        while most > SHORT_RUN
+            && let Some(word) = rest.first_chunk().map(|&bytes| u64::from_le_bytes(bytes))
+            && let (0, count @ 1..) = (word & 0x81, usize::from(word as u8 >> 1))
+        {
+            each((word >> 8 & mask) as u32, count);
+            (most, rest) = (most - count, &rest[1 + value_bytes..]);
+        }
+        self.bytes.advance(self.bytes.len() - rest.len());
+    }
+
+    fn is_between_runs(&self) -> bool {
+        self.unread.is_empty() && self.repeated.1 == 0 && self.packed == 0
     }
 
     /// The next so many values, which have one bit each, in words. Gives `None` if one is higher, or missing.
@@ -79,7 +140,7 @@ impl Runs {
             length
         };
         while done < count {
-            if self.unread.is_empty() && self.repeated.1 == 0 && self.packed == 0 {
+            if self.is_between_runs() {
                 self.begin_run()?;
             }
             let packed = self.packed.min(count - done).min(64) / 8 * 8;
@@ -107,12 +168,26 @@ impl Runs {
 
     /// How many of the next so many `levels` are below the `highest`. Gives `None` if one is higher, or missing.
     pub fn count_below(&mut self, highest: u32, levels: usize) -> Option<usize> {
+        vectorised(
+            #[inline(always)]
+            || self.count_all(highest, levels),
+        )
+    }
+
+    #[inline(always)]
+    fn count_all(&mut self, highest: u32, levels: usize) -> Option<usize> {
         let (mut left, mut below) = (levels, 0);
         while left > 0 {
+            let mut greatest = 0;
+            self.short_runs(left, |level, count| {
+                (left, below, greatest) =
+                    (left - count, below + count * usize::from(level < highest), greatest.max(level));
+            });
+            (greatest <= highest).then_some(())?;
             if let Some((count, lower)) = self.count_packed(highest, left) {
                 (left, below) = (left - count, below + lower);
                 continue;
-            } else if self.unread.is_empty() && self.repeated.1 == 0 && self.packed == 0 {
+            } else if self.is_between_runs() {
                 self.begin_run()?;
                 continue;
             }
@@ -130,11 +205,16 @@ impl Runs {
     }
 
     /// Passes over whole groups of at `most` so many values, if it can tell without unpacking them how many are below the `highest`.
+    #[inline(always)]
     fn count_packed(&mut self, highest: u32, most: usize) -> Option<(usize, usize)> {
-        let groups = (self.packed.min(most) / 8).min(self.bytes.len().checked_div(self.width)?);
-        let bytes = Some(&self.bytes[..groups * self.width]).filter(|_| groups > 0 && self.unread.is_empty())?;
+        let groups = self.packed.min(most) / 8;
+        let bytes = self.bytes.get(..groups * self.width).filter(|_| groups > 0 && self.unread.is_empty())?;
         let below = match (self.width, highest) {
-            (1, 1) => bytes.iter().map(|byte| byte.count_zeros() as usize).sum(),
+            (1, 1) => {
+                let (words, rest) = bytes.as_chunks();
+                let in_words = words.iter().map(|&word| u64::from_le_bytes(word).count_zeros() as usize);
+                in_words.chain(rest.iter().map(|byte| byte.count_zeros() as usize)).sum()
+            }
             _ if u64::from(highest) >> self.width > 0 => 8 * groups,
             _ => return None,
         };
@@ -211,6 +291,43 @@ fn unpack<const WIDTH: usize>(from: &[u8], groups: &mut [[u32; 8]]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_runs_give_what_comes_run_by_run() {
+        use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+        let mut draws = (0u64..).map(|at| BuildHasherDefault::<DefaultHasher>::new().hash_one(at));
+        let mut below = |end: usize| (draws.next().unwrap() >> 8) as usize % end;
+        for _ in 0..3000 {
+            let (width, mut bytes) = ([0_usize, 1, 3, 8, 9, 17, 32][below(7)], Vec::new());
+            for _ in 0..below(80) {
+                let value = (below(1 << width.min(9)) as u32).to_le_bytes();
+                match below(200) {
+                    0 => bytes.push(0),
+                    1..10 => bytes.extend([3].into_iter().chain((0..width).map(|_| u8::from(width < 10)))),
+                    10..20 => bytes.extend([0x82, 1].iter().chain(&value[..width.div_ceil(8)])),
+                    _ => bytes.extend([2 + 2 * below(63) as u8].iter().chain(&value[..width.div_ceil(8)])),
+                }
+            }
+            let entries = Vec::from_iter(0..510 + below(3) as u32);
+            let highest = entries.len() as u32 - 1;
+            let [mut looked_up, mut counted, mut by_runs] =
+                [(); 3].map(|()| Runs::new(bytes.clone().into(), width).unwrap());
+            loop {
+                let count = 1 + below(700);
+                let one = |_| {
+                    let (Run::Repeated(value, _) | Run::Values(&[value])) = by_runs.next(1)? else { return None };
+                    (value <= highest).then_some(value)
+                };
+                let (want, mut got) = ((0..count).map(one).collect::<Option<Vec<_>>>(), Vec::new());
+                assert_eq!(looked_up.look_up(&entries, count, &mut got).map(|()| got), want);
+                let lower = want.map(|values| values.iter().filter(|&&value| value < highest).count());
+                assert_eq!(counted.count_below(highest, count), lower);
+                if lower.is_none() {
+                    break;
+                }
+            }
+        }
+    }
 
     #[test]
     fn bits_in_words_are_those_that_come_run_by_run() {

@@ -8,7 +8,7 @@ use arrow::{
 };
 use bytes::{Buf, Bytes};
 
-use super::{Run, Values};
+use super::{Runs, Values};
 
 /// Every view is of valid UTF-8, and one that is not inlined lies in the buffer that it names.
 #[derive(Default)]
@@ -46,12 +46,12 @@ impl Values for Views {
         Some(())
     }
 
-    fn add_entries(&mut self, dictionary: &mut Self, positions: Run) -> Option<()> {
+    fn add_entries(&mut self, dictionary: &mut Self, positions: &mut Runs, count: usize) -> Option<()> {
         if self.buffers.is_empty() {
             self.buffers.clone_from(&dictionary.buffers);
         }
         self.buffers.first()?.ptr_eq(dictionary.buffers.first()?).then_some(())?;
-        super::add_entries(&mut self.views, &dictionary.views, positions)
+        positions.look_up(&dictionary.views, count, &mut self.views)
     }
 
     fn spread(&mut self, start: usize, levels: super::Levels) {
