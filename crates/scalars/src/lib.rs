@@ -19,7 +19,8 @@ mod time_formats;
 
 use datafusion_expr::ScalarUDF;
 pub use function::{EXPECTS, Scalar};
-pub use json::has_wildcard;
+pub use json::{JSON_PARTS, TRY_JSON_PARTS, has_wildcard, type_of_structure};
+pub use texts::{SIGNED_SUBSTRING, TEXT_SLICE};
 pub use time_formats::reads_an_offset;
 
 /// Every function.

@@ -17,8 +17,8 @@ use crate::{
     algebra::{Column, expr::cast},
     lower,
     query::{
-        Binder, Declarations, EXPANDED_BYTES, FunctionText, Slash, folded, parse_condition, path_of, quoted,
-        separate_path, with_fields, with_stack_for,
+        Binder, Declarations, EXPANDED_BYTES, FunctionText, Slash, folded, in_other_capitals, parse_condition, path_of,
+        quoted, separate_path, with_fields, with_stack_for,
     },
     sql_error::SqlError,
     types::{storable, type_name},
@@ -186,7 +186,11 @@ impl VisitorMut for Names<'_> {
 
 /// The position of the column with which a dotted name begins, and the fields that follow it.
 fn resolve<'a>(path: &'a [Ident], scope: &[ScopeColumn]) -> Result<(usize, &'a [Ident]), SqlError> {
-    let parts: Vec<_> = path.iter().map(folded).collect();
+    let mut parts: Vec<_> = path.iter().map(folded).collect();
+    let at = usize::from(parts.len() > 1 && scope.iter().any(|column| column.table.as_ref() == Some(&parts[0])));
+    if let Some(own) = in_other_capitals(&parts[at], scope.iter().map(|column| &*column.name)) {
+        parts[at] = own.into();
+    }
     let find = |table: Option<&String>, name: &String| {
         scope.iter().position(|column| column.name == *name && column.table.as_ref() == table)
     };

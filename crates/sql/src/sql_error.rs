@@ -1,10 +1,13 @@
 //! What is wrong with a piece of SQL, before it is known where in the file that SQL stands.
 
+use std::sync::LazyLock;
+
 pub(crate) use baton_scalars::EXPECTS;
 use datafusion_common::{DataFusionError, Diagnostic, SchemaError};
 use datafusion_sql::sqlparser::tokenizer::Span;
+use regex::Regex;
 
-use crate::unique::as_written;
+use crate::{types::with_type_names, unique::as_written};
 
 /// An error in one query or predicate.
 #[derive(Clone, Debug)]
@@ -115,6 +118,18 @@ pub(crate) fn closest<'a>(wrong: &str, names: &[&'a str]) -> Option<&'a str> {
     close.or_else(|| names.iter().find(|name| wrong.len() >= 4 && name.starts_with(&wrong))).copied()
 }
 
+/// The function that `wrong` is one slip away from. A name that is further is more often another engine's function.
+pub(crate) fn misspelt_function<'a>(wrong: &str, names: &[&'a str]) -> Option<&'a str> {
+    let letters = |name: &str| Vec::from_iter(name.bytes().filter(|it| *it != b'_'));
+    let is_slip = |name: &&str| {
+        let is_alike = strsim::osa_distance(wrong, name) == 1 && wrong.len().max(name.len()) > 3;
+        let has_digit = |name: &str| name.contains(|it: char| it.is_ascii_digit());
+        letters(wrong) == letters(name)
+            || is_alike && wrong.get(..1) == name.get(..1) && !has_digit(wrong) && !has_digit(name)
+    };
+    names.iter().copied().filter(is_slip).min_by_key(|name| (name.len().abs_diff(wrong.len()), *name))
+}
+
 /// An error that keeps its hint on the way through DataFusion.
 pub fn refusal(cause: &str, hint: &str) -> DataFusionError {
     DataFusionError::Plan(cause.into()).with_diagnostic(Diagnostic::new_error(cause, None).with_help(hint, None))
@@ -145,7 +160,12 @@ impl From<&DataFusionError> for SqlError {
                 Self::new("there is no operator DIV", "write `//`")
             }
             DataFusionError::NotImplemented(what) => {
-                Self { cause: format!("this is not supported: {}", shorten(what)), ..Self::unsupported("") }
+                let what =
+                    what.replace("Unsupported ast node in sqltorel: ", "").replace("Unsupported SQL type", "the type");
+                Self {
+                    cause: format!("this is not supported: {}", shorten(what.trim_start_matches("Unsupported "))),
+                    ..Self::unsupported("")
+                }
             }
             other => from_message(&other.message()),
         };
@@ -182,11 +202,12 @@ fn from_message(message: &str) -> SqlError {
     let cause =
         cause.rsplit_once("No function matches").map_or(cause.into(), |(_, rest)| format!("no function matches{rest}"));
     let hint = match candidates.split_whitespace().collect::<Vec<_>>().join(" ") {
-        forms if !forms.is_empty() => format!("it takes: {}", shorten(&forms)),
+        forms if !forms.is_empty() && !forms.contains("UserDefined") => format!("it takes: {}", shorten(&forms)),
         _ if cause.contains("GROUP BY clause") => {
             "add it to the GROUP BY, or put it inside an aggregate such as min".into()
         }
         _ if cause.contains("syntax for type interval") => "name each unit, as in '-1 day 2 hours 30 minutes'".into(),
+        _ if cause.contains("non-boolean predicate") => "compare it with something, as in `n <> 0`".into(),
         _ if cause.contains("oerce") || cause.contains("type") => "check the types here; CAST converts a value".into(),
         _ => "correct the query; docs/sql.md describes the SQL".into(),
     };
@@ -195,11 +216,17 @@ fn from_message(message: &str) -> SqlError {
     SqlError::new(shorten(&cause), hint).near(quoted.unwrap_or_default())
 }
 
-/// The first line, within reason: some messages print a whole syntax tree.
+/// The first line, within reason, with SQL's names for types, and without the syntax tree that some messages print.
 fn shorten(message: &str) -> String {
     const LONGEST: usize = 300;
     let message = as_written(message);
     let line = message.trim().lines().next().unwrap_or_default();
+    static TREE: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(\w+\(\[?)*\w+( \{ \w+: .*)").expect("it is one"));
+    let line = match TREE.captures(line).and_then(|found| Some((found.get(0)?.start(), found.get(2)?.start()))) {
+        Some((start, end)) => &line[..line[start..end].find('(').map_or(end, |length| start + length)],
+        None => line,
+    };
+    let line = with_type_names(line).replace(". You might need to add explicit type casts", "");
     match line.char_indices().nth(LONGEST) {
         Some((cut, _)) => format!("{}...", &line[..cut]),
         None => line.trim_end_matches('.').into(),

@@ -1,6 +1,9 @@
 //! The types that a plan uses, and their names in SQL.
 
+use std::sync::LazyLock;
+
 use arrow::datatypes::DataType;
+use regex::{Captures, Regex};
 
 /// The fewest places that a quotient or a mean of decimals has.
 pub const QUOTIENT_PLACES: i8 = 18;
@@ -29,6 +32,19 @@ pub fn type_name(data_type: &DataType) -> String {
         List(item) => format!("{}[]", type_name(item.data_type())),
         other => other.to_string(),
     }
+}
+
+/// A message of DataFusion's, with those names in place of Arrow's.
+pub fn with_type_names(message: &str) -> String {
+    static TYPE: LazyLock<Regex> = LazyLock::new(|| {
+        let leaf = r"Boolean|U?Int\d+|Float\d+|Utf8|Date32|(?:Decimal128|Timestamp|Interval)\([^()]*\)";
+        Regex::new(&format!(r"\b(?:List\((?:{leaf})\)|{leaf})")).expect("it is one")
+    });
+    let name = |found: &Captures| {
+        let is_whole = !message[found.get_match().end()..].starts_with(char::is_alphanumeric);
+        found[0].parse().ok().filter(|_| is_whole).map_or_else(|| found[0].into(), |it| type_name(&it))
+    };
+    TYPE.replace_all(message, name).into()
 }
 
 pub fn has_places(data_type: &DataType) -> bool {

@@ -19,3 +19,9 @@ format({{'{} {} {}', i, x, s ; '{1:>6}|{0:.2f}|{2:,}|{2:09d}', x, p, n ; '{:*^7}
 {{json_extract_path ; json_extract_path_text}}(@json, 'd') -- as DuckDB
 {{to_json ; json_quote}}({{s ; i ; x ; m ; ok ; d ; l}}) -- as DuckDB
 {{row_to_json(struct_pack(a := i, b := words)) ; array_to_json(l) ; json_object('s', s, 'in', json_array(i, NULL, @json -> 'a'))}} -- as DuckDB
+{{s[2] ; s[k] ; s[2:] ; s[:-2] ; s[k:h] ; s[-3:] ; substr(s, k) ; substr(s, -3, 2) ; substr(s, 2, k) ; substring(s, 0, k) ; s ^@ p ; p IN s ; s.trim().upper() ; s.split(',')[1].len()}} -- as DuckDB
+{{json_extract ; json_extract_string}}(@json, ['$.a.b', 'd']) -- as DuckDB
+regexp_extract(s, '([A-Z])([0-9]+)', ['letter', 'number']).number -- as DuckDB
+{{CAST(to_json(l) AS INT[]) ; CAST(to_json(words) AS VARCHAR[]) ; CAST('[1, 2]' AS INT[]) ; CAST(to_json(CAST(i AS VARCHAR)) AS BIGINT) ; TRY_CAST(s AS INT[]) ; from_json(to_json([x, 2.6]), '["BIGINT"]') ; json_transform(json_object('a', l), '{"a": ["DOUBLE"], "b": "INT"}').a}} -- as DuckDB
+from_json(s, p) -- refused: takes a text and its structure
+s COLLATE NOCASE -- refused: COLLATE is not supported; compare `lower

@@ -1,5 +1,6 @@
 //! JSON, which is kept as text. A document is read where it lies, one level of the path at a time, and no tree is built.
 
+mod parts;
 mod path;
 mod write;
 
@@ -8,6 +9,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use datafusion_common::Result;
+pub use parts::{JSON_PARTS, TRY_JSON_PARTS, type_of_structure};
 pub use path::has_wildcard;
 use serde::de::IgnoredAny;
 
@@ -33,6 +35,8 @@ pub(crate) const FUNCTIONS: &[Scalar] = &[
     Scalar::new("json_array_length", PATH, |_| DataType::Int64, array_length).optional(1).cheap(),
     Scalar::new("json_keys", PATH, list_of_texts, keys).optional(1).cheap(),
     Scalar::new("json_valid", &[Text], |_| DataType::Boolean, valid).cheap(),
+    Scalar::new(JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, true)),
+    Scalar::new(TRY_JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, false)),
     Scalar::new("to_json", &[Any], text, write::to_json),
     Scalar::new("json_array", &[Text], text, |it| write::collection(it, false)).variadic(),
     Scalar::new("json_object", &[Text], text, |it| write::collection(it, true)).variadic(),

@@ -25,7 +25,7 @@ use datafusion_common::{Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use formats::{as_strftime, strftime_formats};
 pub use lambdas::{PARAMETERS, of_lambda};
-pub use packed::Packing;
+pub use packed::{Packing, counts_by};
 pub use quantiles::{interpolate, values_before};
 pub use texts::{has_own_text, to_text, to_text_inside};
 pub use times::{

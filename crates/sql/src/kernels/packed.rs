@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, LargeStringArray, ListArray, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, BinaryArray, LargeStringArray, ListArray, MapArray, StructArray, new_null_array,
+    },
     buffer::{NullBuffer, OffsetBuffer},
     compute::{SortOptions, cast},
     datatypes::{DataType, Field},
@@ -51,7 +53,7 @@ impl Packing {
     /// The value.
     pub fn unpack(self) -> Kernel {
         Kernel::new(format!("unpacked[{}]", self.name()), Some(self.value_type()), move |packed| {
-            self.values(packed[0].as_binary::<i32>().iter())
+            Ok(self.unpacked(packed[0].as_binary::<i32>().iter())?.pop().expect("there is a value"))
         })
     }
 
@@ -60,6 +62,18 @@ impl Packing {
         let data_type = DataType::new_list(self.value_type(), true);
         Kernel::new(format!("unpacked_list[{}]", self.name()), Some(data_type), move |groups| {
             Ok(Arc::new(self.lists(&groups[0])?))
+        })
+    }
+
+    /// The map of the pairs of a key and a count that were [`gathered`].
+    pub fn unpack_counts(self) -> Kernel {
+        let data_type = counts_by(&self.columns[0].0);
+        Kernel::new(format!("unpacked_counts[{}]", self.name()), Some(data_type.clone()), move |groups| {
+            let DataType::Map(entries, _) = &data_type else { unreachable!("it is a map") };
+            let DataType::Struct(pair) = entries.data_type() else { unreachable!("a map has pairs") };
+            let (offsets, columns) = self.items(&groups[0])?;
+            let pairs = StructArray::try_new(pair.clone(), columns, None)?;
+            Ok(Arc::new(MapArray::try_new(entries.clone(), offsets, pairs, groups[0].nulls().cloned(), false)?))
         })
     }
 
@@ -74,19 +88,24 @@ impl Packing {
     }
 
     fn lists(&self, groups: &ArrayRef) -> Result<ListArray> {
-        let groups = groups.as_binary::<i32>();
-        let items = || groups.iter().map(|group| gathered(group.unwrap_or_default()));
-        let (offsets, values) = (OffsetBuffer::from_lengths(items().map(Iterator::count)), items().flatten().map(Some));
-        let field = Field::new_list_field(self.value_type(), true).into();
-        Ok(ListArray::try_new(field, offsets, self.values(values)?, groups.nulls().cloned())?)
+        let (offsets, mut columns) = self.items(groups)?;
+        let (field, values) =
+            (Field::new_list_field(self.value_type(), true), columns.pop().expect("there is a value"));
+        Ok(ListArray::try_new(field.into(), offsets, values, groups.nulls().cloned())?)
     }
 
-    fn values<'a>(&self, packed: impl Iterator<Item = Option<&'a [u8]>>) -> Result<ArrayRef> {
+    /// Where each group's begin, and all their columns.
+    fn items(&self, groups: &ArrayRef) -> Result<(OffsetBuffer<i32>, Vec<ArrayRef>)> {
+        let items = || groups.as_binary::<i32>().iter().map(|group| gathered(group.unwrap_or_default()));
+        Ok((OffsetBuffer::from_lengths(items().map(Iterator::count)), self.unpacked(items().flatten().map(Some))?))
+    }
+
+    fn unpacked<'a>(&self, packed: impl Iterator<Item = Option<&'a [u8]>>) -> Result<Vec<ArrayRef>> {
         let converter = self.converter()?;
         let nulls = Vec::from_iter(self.columns.iter().map(|(data_type, _)| new_null_array(data_type, 1)));
         let (null, parser) = (converter.convert_columns(&nulls)?, converter.parser());
         let rows = packed.map(|bytes| bytes.map_or(null.row(0), |bytes| parser.parse(bytes)));
-        Ok(converter.convert_rows(rows)?.pop().expect("there is a value"))
+        Ok(converter.convert_rows(rows)?)
     }
 
     fn converter(&self) -> Result<RowConverter> {
@@ -101,4 +120,10 @@ impl Packing {
     fn name(&self) -> String {
         Vec::from_iter(self.columns.iter().map(|(data_type, options)| format!("{data_type} {options}"))).join(", ")
     }
+}
+
+/// The type of a `histogram`.
+pub fn counts_by(key: &DataType) -> DataType {
+    let (key, count) = (Field::new("key", key.clone(), false), Field::new("value", DataType::Int64, true));
+    baton_types::in_plan(Field::new_map("", "entries", key, count, false, true).data_type())
 }

@@ -47,6 +47,11 @@ impl Lowering<'_> {
         // With grouping sets DataFusion has a column of its own here, which no query can name.
         let hidden = fields.len() - keys.len() - plan.aggr_expr.len();
         let mut outputs: Vec<_> = (0..hidden).map(|_| Output::Grouping(vec![])).collect();
+        let calls = plan.aggr_expr.iter().filter_map(|call| match unaliased(call) {
+            df::Expr::AggregateFunction(call) => Some((call.func.name(), &call.params.args[..])),
+            _ => None,
+        });
+        let order = site.implied_order(&input, calls)?;
         for (call, field) in plan.aggr_expr.iter().zip(&fields[keys.len() + hidden..]) {
             let df::Expr::AggregateFunction(call) = unaliased(call) else {
                 return Err(SqlError::unsupported(&format!("`{call}`")));
@@ -55,7 +60,13 @@ impl Lowering<'_> {
             outputs.push(if call.func.name() == "grouping" {
                 Output::Grouping(positions(&params.args, &written)?)
             } else if let Some(composite) = Composite::named(call.func.name()) {
-                Output::Composite(site.composite(composite, &params.args, params.distinct, params.filter.as_deref())?)
+                Output::Composite(site.composite(
+                    composite,
+                    &params.args,
+                    params.distinct,
+                    params.filter.as_deref(),
+                    &order,
+                )?)
             } else {
                 let (filter, data_type) = (params.filter.as_deref(), field.data_type());
                 let function = call.func.name();

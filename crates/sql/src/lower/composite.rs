@@ -8,7 +8,7 @@ use baton_plan::{AggregateCall, AggregateFunction, Expr, ExprKind, SortKey, Wind
 use datafusion_common::ScalarValue;
 use datafusion_expr::{self as df, Operator, WindowFrame};
 
-use super::{Result, Site, interval::comparable, refuse_as_key};
+use super::{Lowered, Result, Site, interval::comparable, refuse_as_key};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
     kernels::{Packing, interpolate, values_before},
@@ -101,6 +101,11 @@ fn in_two_passes(
         let mut call = aggregate(AggregateFunction::ARG_MAX, Some(value.clone()));
         call.arguments.push(equals);
         return add(call);
+    } else if composite == Composite::Histogram {
+        let packing = Packing::new(&[value.clone(), equals.clone()].map(ascending), true);
+        let pair = packing.clone().pack(vec![0]).apply(vec![value.clone(), equals]);
+        let pairs = add(AggregateCall { distinct: true, ..aggregate(AggregateFunction::GATHER, Some(pair)) });
+        return packing.unpack_counts().apply(vec![pairs]);
     }
     let bits = |count: Expr| of_float("log2", only_if(test(count.clone(), Operator::Gt, integer(0)), count));
     let function = AggregateFunction::named("avg").expect("SQL has it");
@@ -156,12 +161,29 @@ fn ranked(rel: Rel, keys: &[Expr], value: &Expr, distinct: bool) -> (Rel, [Expr;
 }
 
 impl Site<'_, '_> {
+    /// The order for those of the `calls` that gather their rows and have none: that of the `input`'s subquery, and then
+    /// that of all their values together, so that the items of two lists at one place are of one row.
+    pub(super) fn implied_order<'a>(
+        &mut self,
+        input: &Lowered,
+        calls: impl Iterator<Item = (&'a str, &'a [df::Expr])>,
+    ) -> Result<Vec<SortKey>> {
+        let mut keys = Vec::from_iter(input.order.iter().take(input.written_keys).cloned());
+        for (name, arguments) in calls {
+            if Composite::named(name).is_some_and(|it| it.is_unordered(arguments.len())) {
+                keys.push(ascending(comparable(stored(self.expr(&arguments[0])?))));
+            }
+        }
+        Ok(keys)
+    }
+
     pub(super) fn composite(
         &mut self,
         composite: Composite,
         arguments: &[df::Expr],
         is_distinct: bool,
         filter: Option<&df::Expr>,
+        implied_order: &[SortKey],
     ) -> Result<Recipe> {
         let (name, arguments) = (composite.names()[0], self.exprs(arguments)?);
         self.refuse_outer_aggregate(name, &arguments)?;
@@ -186,6 +208,13 @@ impl Site<'_, '_> {
         }
 
         let mut keys = Vec::from_iter(order.as_chunks().0.iter().map(sort_key));
+        if composite.is_unordered(arguments.len()) && !is_distinct {
+            keys.extend_from_slice(implied_order);
+            keys.pop_if(|last| {
+                *last == ascending(value.clone())
+                    && (composite == Composite::Array || value.data_type == DataType::Utf8)
+            });
+        }
         let is_extreme = matches!(composite, Composite::ArgMin | Composite::ArgMax);
         if is_distinct && !is_extreme && keys.iter().any(|key| key.value != value) {
             return Err(refuse(

@@ -31,7 +31,7 @@ use crate::{
         instants::unwidened,
     },
     kernels,
-    query::{FIRST, Lambda, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full},
+    query::{FIRST, Lambda, RuleSetFunction, ToTimestamp, from_digits, has_zone, is_written_in_full, own_function},
     sql_error::SqlError,
     types::with_leaves,
 };
@@ -297,6 +297,14 @@ impl Site<'_, '_> {
         }
         if let ("array_sort", given @ 1..=2) = (name, arguments.len()) {
             arguments.extend(["ASC", "NULLS LAST"][given - 1..].iter().map(|&order| Expr::literal(order.into())));
+        }
+        // DataFusion's is PostgreSQL's, in which a negative start does not count from the end.
+        if let ("substr", [text, numbers @ ..]) = (name, &arguments[..])
+            && text.data_type == DataType::Utf8
+            && !numbers.iter().all(|it| matches!(constant_of(it), Some(ScalarValue::Int64(Some(0..) | None))))
+        {
+            let kind = ExprKind::Function(own_function(baton_scalars::SIGNED_SUBSTRING), arguments);
+            return Ok(Expr { kind, data_type: data_type.clone() });
         }
         apply_formats(name, &mut arguments)?;
         if let ("date_part", [part, span]) = (name, &mut arguments[..]) {

@@ -30,6 +30,11 @@ impl Lowering<'_> {
         let mut site = self.site(&input);
         let (mut columns, mut values) = (input.scope.columns.clone(), vec![]);
         let mut windows: Vec<(Window, Vec<Column>)> = vec![];
+        let calls = plan.window_expr.iter().filter_map(|call| match unaliased(call) {
+            df::Expr::WindowFunction(call) => Some((call.fun.name(), &call.params.args[..])),
+            _ => None,
+        });
+        let implied = site.implied_order(&input, calls)?;
         for (written, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
             let df::Expr::WindowFunction(written) = unaliased(written) else {
                 return Err(SqlError::unsupported(&format!("`{written}`")));
@@ -45,7 +50,9 @@ impl Lowering<'_> {
                 column.expr()
             };
             let value = match Composite::named(written.fun.name()) {
-                Some(composite) => site.composite_over(composite, written, &partition_by, &order_by, add)?,
+                Some(composite) => {
+                    site.composite_over(composite, written, &partition_by, [&order_by, &implied], add)?
+                }
                 None => add(site.window_call(written, &order_by, field.data_type())?),
             };
             values.push((name, value));
@@ -80,7 +87,7 @@ impl Site<'_, '_> {
         composite: Composite,
         written: &df::expr::WindowFunction,
         partition_by: &[Expr],
-        order_by: &[SortKey],
+        [order_by, implied]: [&[SortKey]; 2],
         mut add: impl FnMut(WindowCall) -> Expr,
     ) -> Result<Expr> {
         let (name, params) = (written.fun.name(), &written.params);
@@ -90,7 +97,7 @@ impl Site<'_, '_> {
             let cause = format!("`{name}` over a part of a partition is not supported");
             return Err(SqlError::new(cause, "leave out the window's ORDER BY and frame").near(name));
         }
-        let recipe = self.composite(composite, &params.args, params.distinct, params.filter.as_deref())?;
+        let recipe = self.composite(composite, &params.args, params.distinct, params.filter.as_deref(), implied)?;
         let mut add = |call: baton_plan::AggregateCall| {
             let (frame, data_type) = (frame.clone(), call.data_type.clone());
             add(WindowCall { function: WindowFunction::Aggregate(call), frame, data_type })

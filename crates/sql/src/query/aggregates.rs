@@ -21,8 +21,7 @@ use super::Composite;
 use crate::{sql_error::EXPECTS, types::QUOTIENT_PLACES};
 
 /// Those of DataFusion's that Baton lacks. They are declared so that they can be refused by name.
-const REFUSED: &str =
-    "approx_percentile_cont_with_weight bit_and bit_or bit_xor first_value last_value nth_value percentile_cont";
+const REFUSED: &str = "approx_percentile_cont_with_weight first_value last_value nth_value percentile_cont";
 
 pub(super) fn all() -> Vec<Arc<AggregateUDF>> {
     let mut all = vec![

@@ -27,13 +27,15 @@ pub enum Composite {
     /// The median of the distances from the median.
     Deviation,
     Entropy,
+    /// A map from each value to its count.
+    Histogram,
 }
 
 pub const DESCENDING: usize = 1;
 pub const NULLS_FIRST: usize = 2;
 
 impl Composite {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Median,
         Self::Continuous,
         Self::Discrete,
@@ -46,6 +48,7 @@ impl Composite {
         Self::Mode,
         Self::Deviation,
         Self::Entropy,
+        Self::Histogram,
     ];
 
     pub fn named(name: &str) -> Option<Self> {
@@ -67,6 +70,7 @@ impl Composite {
             Self::Mode => &["mode"],
             Self::Deviation => &["mad"],
             Self::Entropy => &["entropy"],
+            Self::Histogram => &["histogram"],
         }
     }
 
@@ -76,7 +80,7 @@ impl Composite {
 
     /// Whether each row must first learn something about its whole group.
     pub fn takes_two_passes(self) -> bool {
-        matches!(self, Self::Mode | Self::Deviation | Self::Entropy)
+        matches!(self, Self::Mode | Self::Deviation | Self::Entropy | Self::Histogram)
     }
 
     /// How many it has, before those of [`Self::take_in_order`].
@@ -84,10 +88,15 @@ impl Composite {
         if matches!(self, Self::Continuous | Self::Discrete | Self::ArgMin | Self::ArgMax | Self::Text) { 2 } else { 1 }
     }
 
+    /// Whether a call with so many arguments, after [`Self::take_in_order`], gathers its rows without an order of its own.
+    pub fn is_unordered(self, arguments: usize) -> bool {
+        matches!(self, Self::Array | Self::Text) && arguments == self.arguments()
+    }
+
     /// Refuses a call whose form is wrong.
     pub fn check(self, function: &ast::Function) -> Result<(), SqlError> {
         let form = match self {
-            Self::Median | Self::Mode | Self::Deviation | Self::Entropy => "(x)",
+            Self::Median | Self::Mode | Self::Deviation | Self::Entropy | Self::Histogram => "(x)",
             Self::Continuous | Self::Discrete => "(x, 0.9)",
             Self::ArgMin | Self::ArgMax => "(value, by)",
             Self::Array | Self::First | Self::Last => "(x ORDER BY key)",
@@ -107,9 +116,10 @@ impl Composite {
         match &list.clauses[..] {
             _ if function.null_treatment.is_some() => refuse("cannot take IGNORE NULLS or RESPECT NULLS"),
             _ if self.takes_two_passes() && list.duplicate_treatment.is_some() => refuse("cannot take DISTINCT"),
-            [] if matches!(self, Self::Array | Self::Text | Self::First | Self::Last) => {
-                refuse("without an ORDER BY of its own could give another value in another run")
-            }
+            [] if matches!(self, Self::First | Self::Last) => Err(SqlError::new(
+                format!("`{name}` without an ORDER BY of its own could give another value in another run"),
+                format!("write `{name}{form}`, or `any_value(x)` if any row will do"),
+            )),
             [] => Ok(()),
             [ast::FunctionArgumentClause::OrderBy(keys)]
                 if !self.is_quantile() && !self.takes_two_passes() && keys.iter().all(is_simple) =>
@@ -152,6 +162,7 @@ impl Composite {
             Self::Discrete | Self::ArgMin | Self::ArgMax | Self::First | Self::Last | Self::Mode => value,
             Self::Deviation if !value.is_numeric() => return Err("a number"),
             Self::Deviation | Self::Entropy => DataType::Float64,
+            Self::Histogram => crate::kernels::counts_by(&value),
             Self::Array => DataType::new_list(value, true),
             Self::Text => {
                 arguments[1] = DataType::Utf8;

@@ -4,12 +4,21 @@ use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::{self, FunctionArgumentClause::OrderBy, Ident, Spanned, VisitMut, VisitorMut};
 
-use super::{argument, folded, folded_path, parse::fill, parts::name_as_written, take, values_of, wordings::mark_of};
+use super::{
+    argument, folded, folded_path, number,
+    overloads::json_cast,
+    parse::{fill, parse_type},
+    parts::name_as_written,
+    quoted, take, text_of, values_of,
+    wordings::mark_of,
+};
 use crate::sql_error::SqlError;
 
 /// The aggregates whose value depends on the order of their rows.
 const ORDERED: [&str; 9] =
     ["array_agg", "list", "string_agg", "group_concat", "listagg", "first", "last", "any_value", "arbitrary"];
+/// Of the paths or groups in one call, each of which has a copy of the text's expression.
+const MOST_COPIED_PARTS: usize = 2000;
 const QUANTILES: [&str; 5] = ["quantile_cont", "quantile_disc", "quantile", "approx_quantile", "reservoir_quantile"];
 
 pub(super) fn restate_forms(syntax: &mut impl VisitMut) -> Result<(), Vec<SqlError>> {
@@ -38,7 +47,10 @@ impl VisitorMut for Forms {
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<SqlError> {
         self.windows.push(select.named_window.clone());
         name_as_written(select, |part| match part {
-            ast::Expr::Function(function) => !function.within_group.is_empty() || shares(function).is_some(),
+            ast::Expr::Function(function) => {
+                let is_json = matches!(&*folded_path(&function.name), "from_json" | "json_transform");
+                is_json || !function.within_group.is_empty() || shares(function).or(parts(function)).is_some()
+            }
             _ => false,
         });
         ControlFlow::Continue(())
@@ -49,13 +61,25 @@ impl VisitorMut for Forms {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        unchain(expr);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
         match expr {
+            ast::Expr::Function(function)
+                if matches!(&*folded_path(&function.name), "from_json" | "json_transform") =>
+            {
+                *expr = typed_json(function).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+            }
             ast::Expr::Function(function) => {
                 within_group(function).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
                 self.spell_out_window(function);
                 take_implied_order(function);
-                if let Some(other) = several_quantiles(function).or_else(|| packed_struct(function)) {
+                if let Some(other) =
+                    several_quantiles(function).or_else(|| several_parts(function)).or_else(|| packed_struct(function))
+                {
                     *expr = other;
                 }
             }
@@ -182,8 +206,104 @@ fn packed_struct(function: &ast::Function) -> Option<ast::Expr> {
             ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) => (super::path_of(value)?.last()?, value),
             _ => return None,
         };
-        Some(ast::DictionaryField { key: super::quoted(&folded(name)), value: value.clone().into() })
+        Some(ast::DictionaryField { key: quoted(&folded(name)), value: value.clone().into() })
     };
     (folded_path(&function.name) == "struct_pack").then_some(())?;
     list.args.iter().map(field).collect::<Option<_>>().map(ast::Expr::Dictionary)
+}
+
+/// `x.f(y)` is `f(x, y)`. Of a chain this takes the last call, and the visitor comes to the others.
+fn unchain(expr: &mut ast::Expr) {
+    let with_first = |mut function: ast::Function, first| {
+        if let ast::FunctionArguments::List(list) = &mut function.args {
+            list.args.insert(0, argument(first));
+        }
+        ast::Expr::Function(function)
+    };
+    let chained = |root, access_chain: Vec<_>| match access_chain.is_empty() {
+        true => root,
+        false => ast::Expr::CompoundFieldAccess { root: Box::new(root), access_chain },
+    };
+    match expr {
+        ast::Expr::Function(function)
+            if let [first @ .., _] = &function.name.0[..]
+                && !first.is_empty() =>
+        {
+            let mut path = Vec::from_iter(first.iter().filter_map(|part| part.as_ident().cloned()));
+            function.name.0.drain(..path.len());
+            let first = if path.len() == 1 {
+                ast::Expr::Identifier(path.remove(0))
+            } else {
+                ast::Expr::CompoundIdentifier(path)
+            };
+            *expr = with_first(function.clone(), first);
+        }
+        ast::Expr::CompoundFieldAccess { root, access_chain: steps }
+            if let Some(last) =
+                steps.iter().rposition(|it| matches!(it, ast::AccessExpr::Dot(ast::Expr::Function(_)))) =>
+        {
+            let after = steps.split_off(last + 1);
+            let Some(ast::AccessExpr::Dot(ast::Expr::Function(mut function))) = steps.pop() else {
+                unreachable!("it is one")
+            };
+            let fields = function.name.0.drain(..function.name.0.len() - 1).filter_map(|it| it.as_ident().cloned());
+            steps.extend(fields.map(|field| ast::AccessExpr::Dot(ast::Expr::Identifier(field))));
+            let mut first = chained(take(root), std::mem::take(steps));
+            if let ast::Expr::CompoundFieldAccess { access_chain, .. } = &first
+                && access_chain.iter().all(|it| matches!(it, ast::AccessExpr::Dot(ast::Expr::Identifier(_))))
+            {
+                super::separate_path(&mut first);
+            }
+            *expr = chained(with_first(function, first), after);
+        }
+        _ => {}
+    }
+}
+
+/// The list of JSON paths, or of the names of a pattern's groups.
+fn parts(function: &ast::Function) -> Option<&[ast::Expr]> {
+    match (&*folded_path(&function.name), &values_of(function)?[..]) {
+        ("json_extract" | "json_extract_string", [_, ast::Expr::Array(parts)])
+        | ("regexp_extract", [_, _, ast::Expr::Array(parts), ..]) => Some(&parts.elem),
+        _ => None,
+    }
+}
+
+/// One call for each of those.
+fn several_parts(function: &ast::Function) -> Option<ast::Expr> {
+    let (parts, values) = (parts(function)?, values_of(function)?);
+    let (text, is_json) = (values[0], values.len() == 2);
+    let (mut bare, mut room) = (function.clone(), super::declarations::Room(MOST_COPIED_PARTS));
+    let mut with_part = |part: ast::Expr| {
+        let ast::FunctionArguments::List(list) = &mut bare.args else { return None };
+        list.args[if is_json { 1 } else { 2 }] = argument(part);
+        room.copy(&ast::Expr::Function(bare.clone())).ok()
+    };
+    let all = match is_json {
+        true => ast::Expr::Array(ast::Array {
+            elem: parts.iter().cloned().map(with_part).collect::<Option<_>>()?,
+            named: false,
+        }),
+        false => {
+            let field = |(name, group)| {
+                Some(ast::DictionaryField { key: quoted(text_of(name)?), value: with_part(number(group))?.into() })
+            };
+            ast::Expr::Dictionary(parts.iter().zip(1..).map(field).collect::<Option<_>>()?)
+        }
+    };
+    Some(fill("CASE WHEN one IS NOT NULL THEN several END", &[("one", text), ("several", &all)]))
+}
+
+/// `from_json(text, '["INT"]')` is a cast to `INT[]`, which gives NULL for each part that does not fit.
+fn typed_json(function: &ast::Function) -> Result<ast::Expr, SqlError> {
+    let cast = |values: Vec<&ast::Expr>| {
+        let [text, structure] = values[..] else { return None };
+        let data_type = parse_type(&baton_scalars::type_of_structure(text_of(structure)?)?)?;
+        Some(json_cast(fill("json(value)", &[("value", text)]), data_type, ast::CastKind::TryCast))
+    };
+    let hint = r#"give it as a constant, such as '["INT"]' or '{"name": "VARCHAR"}'"#;
+    let name = &function.name;
+    values_of(function)
+        .and_then(cast)
+        .ok_or_else(|| SqlError::new(format!("`{name}` takes a text and its structure"), hint).at(name.span()))
 }

@@ -128,6 +128,11 @@ pub fn scalar_function(name: &str) -> Option<Arc<ScalarUDF>> {
     REGISTRY.scalars.get(name).filter(|it| !Scalar::of(it).is_some_and(Scalar::is_cheap)).cloned()
 }
 
+/// One of Baton's own, which must exist.
+pub fn own_function(name: &str) -> Arc<ScalarUDF> {
+    REGISTRY.scalars[name].clone()
+}
+
 pub fn options() -> Arc<ConfigOptions> {
     REGISTRY.options.clone()
 }

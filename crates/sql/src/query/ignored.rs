@@ -28,7 +28,7 @@ pub fn refuse_ignored_syntax(syntax: &impl Visit) -> Result<(), Vec<SqlError>> {
 
 /// Refuses the text that is read as something else than it seems to be. `tokens` are those of `sql`.
 pub fn refuse_misleading_tokens(sql: &str, tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
-    // `1_000` would be the number 1 with the name `_000`.
+    // `1k` would be the number 1 with the name `k`.
     for pair in tokens.windows(2) {
         if let (Token::Number(digits, _), Token::Word(word)) = (&pair[0].token, &pair[1].token)
             && word.keyword == Keyword::NoKeyword
@@ -41,8 +41,8 @@ pub fn refuse_misleading_tokens(sql: &str, tokens: &[TokenWithSpan]) -> Result<(
     // As in MySQL, the tokenizer takes the inside of such a comment for SQL.
     if sql.contains("/*!") {
         let counts = |token: &&Token| !matches!(token, Token::Whitespace(_));
-        let without = Tokenizer::new(&GenericDialect, &sql.replace("/*!", "/* ")).tokenize().unwrap_or_default();
-        if without.iter().filter(counts).count() != tokens.iter().map(|it| &it.token).filter(counts).count() {
+        let count = |sql: &str| Tokenizer::new(&GenericDialect, sql).tokenize().iter().flatten().filter(counts).count();
+        if count(&sql.replace("/*!", "/* ")) != count(sql) {
             return Err(SqlError::unsupported("a comment that begins with `/*!`"));
         }
     }
@@ -228,6 +228,10 @@ impl Visitor for Checker {
                 ControlFlow::Break(
                     SqlError::new(format!("the number before {unit} must be whole"), hint).at(expr.span()),
                 )
+            }
+            Collate { .. } => {
+                let hint = "compare `lower(text)` or `strip_accents(text)`";
+                ControlFlow::Break(SqlError::new("COLLATE is not supported", hint).at(expr.span()))
             }
             // The planner would take the number for a constant.
             Rollup(sets) | Cube(sets) | GroupingSets(sets) => {

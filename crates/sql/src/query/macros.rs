@@ -10,7 +10,7 @@ use super::{
     folded_path,
     functions::REGISTRY,
     lambdas,
-    parse::parse_template,
+    parse::{fill, parse_template},
     parts::spans_rows,
     text_of, values_of,
 };
@@ -26,6 +26,12 @@ struct Macro {
     /// `None` if it is only another name.
     parameters: Option<Vec<String>>,
     body: &'static str,
+}
+
+impl Macro {
+    fn takes(&self, arguments: usize) -> bool {
+        self.parameters.as_ref().is_some_and(|own| own.len() == arguments)
+    }
 }
 
 static MACROS: LazyLock<BTreeMap<&str, Vec<Macro>>> = LazyLock::new(|| {
@@ -52,13 +58,15 @@ pub fn names<'a>() -> impl Iterator<Item = &'a str> {
         .chain(["list_aggregate"])
 }
 
-/// Whether the call is one to replace. `count` is so only without arguments.
+/// Whether the call is one to replace. Of a function that exists too, as `max` does, only some numbers of arguments are.
 pub fn is_called(function: &ast::Function) -> bool {
     let (name, ast::FunctionArguments::List(list)) = (folded_path(&function.name), &function.args) else {
         return false;
     };
     match &*name {
-        "count" => list.args.is_empty(),
+        name if REGISTRY.aggregates.contains_key(name) => {
+            MACROS.get(name).into_iter().flatten().any(|it| it.takes(list.args.len()))
+        }
         "date_part" | "datepart" => first_text(function).is_some_and(|part| MORE_PARTS.contains(&&*part)),
         name => MACROS.contains_key(name) || name == "list_aggregate" || lambdas::FUNCTIONS.contains(&name),
     }
@@ -97,15 +105,14 @@ impl Expander for Macros {
             ("list_aggregate", _) => {
                 let other = chosen.map(|it| format!("list_{it}")).filter(|it| aggregates_a_list(it));
                 let hint =
-                    "write `list_aggregate(list, 'sum')`; the others are avg, min, max, count, product, first and last";
+                    "write `list_aggregate(list, 'sum')`; others are avg, min, max, count, median and stddev_samp";
                 let other = other.ok_or_else(|| SqlError::new("`list_aggregate` cannot apply this aggregate", hint))?;
                 list.args.remove(1);
                 other
             }
             (_, [Macro { parameters: None, body }]) => (*body).into(),
             (_, forms) => {
-                let has_as_many = |it: &&Macro| it.parameters.as_ref().is_some_and(|own| own.len() == list.args.len());
-                let Macro { parameters, body } = forms.iter().find(has_as_many).unwrap_or(&forms[0]);
+                let Macro { parameters, body } = forms.iter().find(|it| it.takes(list.args.len())).unwrap_or(&forms[0]);
                 let mut body = parse_template(body);
                 expand(&mut body).map_err(|mut sql_errors| sql_errors.swap_remove(0))?;
                 let clauses = take_clauses(&mut function, &body);
@@ -119,7 +126,7 @@ impl Expander for Macros {
 }
 
 fn aggregates_a_list(name: &str) -> bool {
-    let known = "sum avg min max count product first last any_value string_agg bool_and bool_or";
+    let known = "sum avg min max count product first last any_value string_agg bool_and bool_or median var_pop var_samp stddev_pop stddev_samp";
     known.split(' ').any(|known| name.strip_prefix("list_") == Some(known))
         && (MACROS.contains_key(name) || REGISTRY.scalars.contains_key(name))
 }
@@ -137,7 +144,11 @@ fn take_clauses(function: &mut ast::Function, body: &ast::Expr) -> Option<ast::F
 }
 
 fn give_clauses(aggregate: &mut ast::Function, written: &ast::Function) {
-    (aggregate.filter, aggregate.over) = (written.filter.clone(), written.over.clone());
+    aggregate.filter = match (aggregate.filter.take(), &written.filter) {
+        (Some(own), Some(filter)) => Some(fill("a AND b", &[("a", filter), ("b", &own)]).into()),
+        (own, filter) => own.or_else(|| filter.clone()),
+    };
+    aggregate.over = written.over.clone();
     let takes_order = folded_path(&aggregate.name) == "arg_min";
     if let (ast::FunctionArguments::List(own), ast::FunctionArguments::List(list)) =
         (&mut aggregate.args, &written.args)
@@ -152,7 +163,7 @@ fn every_macro_is_made_of_what_exists() {
     for (name, Macro { parameters, body }) in
         MACROS.iter().flat_map(|(name, forms)| forms.iter().map(move |it| (name, it)))
     {
-        assert!(*name == "count" || REGISTRY.names().all(|known| known != *name), "{name}");
+        assert!(!REGISTRY.scalars.contains_key(*name) && !REGISTRY.windows.contains_key(*name), "{name}");
         if parameters.is_none() {
             assert!(REGISTRY.names().chain(names()).any(|known| known == *body), "{name}");
             continue;

@@ -12,6 +12,7 @@ fmod(x, y) = CAST(x AS DOUBLE) - y * fdiv(x, y)
 isinf(x) = abs(CAST(x AS DOUBLE)) = CAST('inf' AS DOUBLE)
 isfinite(x) = abs(CAST(x AS DOUBLE)) < CAST('inf' AS DOUBLE)
 round_even, roundbankers(x, places) = CASE WHEN abs(x - trunc(x, places)) * power(10, places) = 0.5 THEN round(x * 0.5, places) * 2 ELSE round(x, places) END
+xor(x, y) = x XOR y
 greatest_common_divisor = gcd
 least_common_multiple = lcm
 
@@ -30,6 +31,15 @@ weighted_avg, wavg(x, weight) = sum(CAST(x AS DOUBLE) * weight) / sum(CASE WHEN 
 sem(x) = stddev_pop(x) / sqrt(count(x))
 arg_min_null(x, key) = CASE WHEN count(key) > 0 THEN first(x ORDER BY key) END
 arg_max_null(x, key) = CASE WHEN count(key) > 0 THEN first(x ORDER BY key DESC) END
+max(x, n) = array_slice(array_agg(x ORDER BY x DESC) FILTER (WHERE x IS NOT NULL), 1, n)
+min(x, n) = array_slice(array_agg(x ORDER BY x) FILTER (WHERE x IS NOT NULL), 1, n)
+arg_max, argmax, max_by(x, key, n) = array_slice(array_agg(x ORDER BY key DESC) FILTER (WHERE x IS NOT NULL AND key IS NOT NULL), 1, n)
+arg_min, argmin, min_by(x, key, n) = array_slice(array_agg(x ORDER BY key) FILTER (WHERE x IS NOT NULL AND key IS NOT NULL), 1, n)
+bit_and(x) = list_reduce(array_agg(DISTINCT x ORDER BY x) FILTER (WHERE x IS NOT NULL), lambda a, b: a & b)
+bit_or(x) = list_reduce(array_agg(DISTINCT x ORDER BY x) FILTER (WHERE x IS NOT NULL), lambda a, b: a | b)
+bit_xor(x) = list_reduce(array_agg(x ORDER BY x) FILTER (WHERE x IS NOT NULL), lambda a, b: a XOR b)
+grouping_id = grouping
+rank_dense = dense_rank
 regr_count(y, x) = count(CASE WHEN y IS NOT NULL THEN x END)
 regr_avgx(y, x) = avg(CASE WHEN y IS NOT NULL THEN CAST(x AS DOUBLE) END)
 regr_avgy(y, x) = regr_avgx(x, y)
@@ -70,6 +80,7 @@ second(t) = CAST(date_part('second', t) AS BIGINT)
 millisecond(t) = CAST(date_part('millisecond', t) AS BIGINT)
 microsecond(t) = CAST(date_part('microsecond', t) AS BIGINT)
 epoch(t) = date_part('epoch', t)
+date(t) = CAST(t AS DATE)
 dayname(t) = strftime(t, '%A')
 monthname(t) = strftime(t, '%B')
 days_in_month(t) = day(last_day(t))
@@ -107,6 +118,8 @@ json(text) = json_extract(text, '$')
 json_extract_path = json_extract
 json_extract_path_text = json_extract_string
 json_quote, array_to_json, row_to_json = to_json
+json_group_array(x) = json('[' || string_agg(coalesce(to_json(x), 'null'), ',') || ']')
+json_group_object(key, x) = json('{' || string_agg(to_json(CAST(key AS VARCHAR)) || ':' || coalesce(to_json(x), 'null'), ',') || '}')
 
 -- Lists and structs
 list_value, list_pack = make_array
@@ -124,6 +137,15 @@ list_bool_and(l) = array_min(l)
 list_bool_or(l) = array_max(l)
 list_string_agg(l) = list_string_agg(l, ',')
 list_string_agg(l, separator) = CASE WHEN list_count(l) > 0 THEN array_to_string(l, separator) END
+list_select, array_select(l, places) = CASE WHEN l IS NOT NULL THEN list_transform(places, lambda place: l[place]) END
+list_where, array_where(l, mask) = CASE WHEN mask IS NOT NULL THEN list_filter(l, lambda x, place: mask[place]) END
+_nth_least(l, n) = CAST(array_sort(l)[n] AS DOUBLE)
+list_median(l) = (_nth_least(l, (list_count(l) + 1) // 2) + _nth_least(l, list_count(l) // 2 + 1)) / 2
+_squares(l) = list_sum(list_transform(l, lambda x: _square(x - list_avg(l))))
+list_var_pop(l) = _squares(l) / nullif(list_count(l), 0)
+list_var_samp(l) = _squares(l) / nullif(list_count(l) - 1, 0)
+list_stddev_pop(l) = sqrt(list_var_pop(l))
+list_stddev_samp(l) = sqrt(list_var_samp(l))
 list_dot_product, list_inner_product = inner_product
 list_cosine_distance = cosine_distance
 list_cosine_similarity(a, b) = 1 - cosine_distance(a, b)

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use baton_scalars::{JSON_PARTS, TRY_JSON_PARTS};
 use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion_sql::sqlparser::ast::{self, Ident, Spanned};
 
-use super::{argument, bare, call, folded_path, take, text_of, values_of};
+use super::{argument, bare, call, folded_path, quoted, take, text_of, values_of};
 
 /// Their result is JSON already, and is not quoted inside other JSON.
 const GIVE_JSON: [&str; 5] = ["json_extract", "json_value", "to_json", "json_object", "json_array"];
@@ -73,6 +74,9 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
             *expr =
                 called("json_extract", vec![take(text), ast::Expr::value(ast::Value::SingleQuotedString("$".into()))]);
         }
+        ast::Expr::Cast { kind, expr: json, data_type, format: None } if gives_json(json) && !is_text(data_type) => {
+            return *expr = json_cast(take(json), data_type.clone(), kind.clone());
+        }
         _ => {}
     }
     let ast::Expr::Function(function) = expr else { return };
@@ -82,6 +86,13 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
             "all"
         }
         "strptime" | "try_strptime" if second.is_some_and(has_offset) => "tz",
+        // DataFusion's keeps a NULL.
+        "list_distinct" | "array_distinct" if let ast::FunctionArguments::List(list) = &mut function.args => {
+            if let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(list))] = &mut list.args[..] {
+                *list = called("array_compact", vec![take(list)]);
+            }
+            return;
+        }
         "to_json"
             if let Some([only]) = values_of(function).as_deref()
                 && gives_json(only) =>
@@ -102,6 +113,45 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
         _ => return,
     };
     function.name = vec![Ident::with_span(function.name.span(), format!("{name}_{suffix}"))].into();
+}
+
+fn is_text(data_type: &ast::DataType) -> bool {
+    use ast::DataType::*;
+    matches!(data_type, Varchar(_) | Text | String(_) | Char(_) | CharacterVarying(_) | Character(_))
+}
+
+/// The cast of JSON, in which a text loses its quotes, and an array or an object is taken apart.
+pub(super) fn json_cast(json: ast::Expr, mut data_type: ast::DataType, kind: ast::CastKind) -> ast::Expr {
+    standardize(&mut data_type);
+    let cast = |kind, value: ast::Expr| ast::Expr::Cast {
+        kind,
+        expr: value.into(),
+        data_type: data_type.clone(),
+        format: None,
+    };
+    let model = cast(ast::CastKind::Cast, ast::Expr::value(ast::Value::Null));
+    let name = if kind == ast::CastKind::TryCast { TRY_JSON_PARTS } else { JSON_PARTS };
+    cast(kind, call(quoted(name), vec![argument(json), argument(model)]))
+}
+
+/// Gives DuckDB's other names for types those that DataFusion knows. What a `BIGINT` cannot hold is an error.
+pub(super) fn standardize(data_type: &mut ast::DataType) {
+    use ast::{ArrayElemTypeDef::SquareBracket, DataType::*};
+    *data_type = match data_type {
+        Array(SquareBracket(item, _)) => return standardize(item),
+        Struct(fields, _) => return fields.iter_mut().for_each(|field| standardize(&mut field.field_type)),
+        HugeInt | Int64 => BigInt(None),
+        Int32 => Int(None),
+        Int16 => SmallInt(None),
+        UBigInt => BigIntUnsigned(None),
+        USmallInt => SmallIntUnsigned(None),
+        UTinyInt => TinyIntUnsigned(None),
+        Custom(name, _) if folded_path(name) == "uinteger" => IntUnsigned(None),
+        Datetime(None) => Timestamp(None, ast::TimezoneInfo::None),
+        Blob(None) => Bytea,
+        JSON => Text,
+        _ => return,
+    };
 }
 
 fn has_offset(formats: &ast::Expr) -> bool {

@@ -25,7 +25,7 @@ use super::{
     separate_path,
     slashes::announce_divisors,
     survey::MAX_DEPTH,
-    wordings::reword,
+    wordings::{join_digits, reword},
 };
 use crate::sql_error::{Place, SqlError};
 
@@ -84,7 +84,12 @@ pub(super) fn parse_template(sql: &str) -> ast::Expr {
     parse(sql, "", Parser::parse_expr).expect("it is an expression")
 }
 
-/// The same, with these values in place of its names.
+/// A type that a query has inside a text.
+pub(super) fn parse_type(sql: &str) -> Option<ast::DataType> {
+    parse(sql, "", Parser::parse_data_type).ok()
+}
+
+/// The same as a template, with these values in place of its names.
 pub(super) fn fill(sql: &str, values: &[(&str, &ast::Expr)]) -> ast::Expr {
     enclosed(filled(parse_template(sql), values))
 }
@@ -159,7 +164,9 @@ fn parse<T>(
         return Err(vec![SqlError::too_large()]);
     }
     let syntax = |error| vec![syntax_sql_error(error, hint)];
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(|error| syntax(error.into()))?;
+    let mut tokens =
+        Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(|error| syntax(error.into()))?;
+    join_digits(&mut tokens);
     if most_open(&tokens) > MAX_OPEN || most_brackets_in_a_row(&tokens) > MAX_NESTING {
         return Err(vec![SqlError::too_large()]);
     }
@@ -212,6 +219,8 @@ fn syntax_sql_error(error: ParserError, hint: &str) -> SqlError {
         Some((cause, Place::At(line.parse().ok()?, column.parse().ok()?)))
     });
     let (cause, place) = located.unwrap_or((&message, Place::End));
+    let unknown = cause.strip_prefix("No infix parser for token").map(|token| token.split('"').nth(1).unwrap_or(token));
+    let cause = unknown.map_or(cause.into(), |word| format!("there is no operator {}", word.trim()));
     let cause =
         cause.replace("Expected: ", "expected ").replace("found: EOF", "found the end").replace("found: ", "found ");
     let hint = format!("look for a misspelt keyword, or a missing comma, quote or parenthesis; {hint}");

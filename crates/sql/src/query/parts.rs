@@ -7,6 +7,7 @@ use datafusion_sql::sqlparser::ast::{self, Visit, Visitor};
 use super::{
     bare, folded_path,
     functions::{REGISTRY, rule_function_named},
+    names::{Star, star_of},
     quoted,
     slashes::unmarked,
     take,
@@ -81,6 +82,7 @@ pub fn name_as_written(select: &mut ast::Select, is_replaced: impl Fn(&ast::Expr
     for item in &mut select.projection {
         if let ast::SelectItem::UnnamedExpr(expr) = item
             && any_part(expr, &is_replaced)
+            && !any_part(expr, |part| star_of(part) == Some(Star::Each))
         {
             *item =
                 ast::SelectItem::ExprWithAlias { alias: quoted(&unmarked(bare(expr)).to_string()), expr: take(expr) };

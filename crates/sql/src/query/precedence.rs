@@ -3,14 +3,14 @@
 use std::any::TypeId;
 
 use datafusion_sql::sqlparser::{
-    ast::{Expr, UnaryOperator},
+    ast::{Expr, Ident, UnaryOperator, Value},
     dialect::{Dialect, GenericDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
     tokenizer::Token,
 };
 
-use super::{lambdas::parse_lambda, slashes::parse_divisor};
+use super::{argument, call, lambdas::parse_lambda, slashes::parse_divisor};
 
 #[derive(Debug)]
 pub struct StandardPrecedence;
@@ -52,6 +52,27 @@ impl Dialect for StandardPrecedence {
             let bits = parser.parse_subexpr(self.prec_value(Precedence::PgOther))?;
             Ok(Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits.into() })
         })
+    }
+
+    /// `x IN list`, without parentheses. A text may stand for the list.
+    fn parse_infix(&self, parser: &mut Parser, value: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
+        let is = |at, keyword| matches!(&parser.peek_nth_token_ref(at).token, Token::Word(it) if it.keyword == keyword);
+        let negated = is(0, Keyword::NOT);
+        let after = usize::from(negated) + 1;
+        let is_list = matches!(parser.peek_nth_token_ref(after).token, Token::LBracket | Token::Word(_));
+        (is(after - 1, Keyword::IN) && is_list && !is(after, Keyword::UNNEST) && !is(after, Keyword::SELECT))
+            .then_some(())?;
+        (0..after).for_each(|_| parser.advance_token());
+        let is_constant = |it: &Expr| matches!(it, Expr::Value(it) if it.value != Value::Null);
+        Some(parser.parse_subexpr(precedence).map(|list| match list {
+            Expr::Array(list) if !list.elem.is_empty() && list.elem.iter().all(is_constant) => {
+                Expr::InList { expr: value.clone().into(), list: list.elem, negated }
+            }
+            list => {
+                let found = call(Ident::new("contains"), vec![argument(list), argument(value.clone())]);
+                if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: found.into() } } else { found }
+            }
+        }))
     }
 
     fn supports_order_by_all(&self) -> bool {

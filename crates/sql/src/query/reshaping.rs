@@ -7,7 +7,7 @@ use datafusion_sql::sqlparser::ast::{self, Ident, SelectItem, Spanned, TableFact
 use super::{
     declarations::Names,
     folded, folded_path,
-    names::alias,
+    names::{Star, alias},
     parse::{fill, fill_query},
     parts::spans_rows,
     path_of, quoted, text_of, values_of,
@@ -129,20 +129,36 @@ fn unpivot(written: &TableFactor) -> Made {
     let TableFactor::Unpivot { table, value, name, columns, null_inclusion, .. } = written else {
         unreachable!("it is one")
     };
-    let (Some([value]), true) = (path_of(value), columns.iter().all(|it| !columns_in([&it.expr]).is_empty())) else {
+    let star = |it: &ast::Expr, star: Star| match it.clone() {
+        ast::Expr::Function(call) if Star::of(&call) == Some(Star::Each) && columns.len() == 1 => {
+            Some(ast::Expr::Function(ast::Function { name: vec![quoted(star.name())].into(), ..call }))
+        }
+        _ => None,
+    };
+    let is_column =
+        |it: &ast::ExprWithAlias| star(&it.expr, Star::Each).is_some() || !columns_in([&it.expr]).is_empty();
+    let (Some([value]), true) = (path_of(value), columns.iter().all(is_column)) else {
         let hint = "write `UNPIVOT (amount FOR basis IN (paid, reserved))`";
         return Err(SqlError::new("an UNPIVOT makes one column of a list of columns", hint).near("unpivot"));
     };
     let label = |it: &ast::ExprWithAlias| {
+        if let Some(names) = star(&it.expr, Star::Names) {
+            return names;
+        }
         let label = it.alias.as_ref().map_or_else(|| folded(&columns_in([&it.expr])[0]), |alias| alias.value.clone());
         ast::Expr::value(ast::Value::SingleQuotedString(label))
     };
     let list = |elem| fill("unnest(l)", &[("l", &ast::Expr::Array(ast::Array { elem, named: false }))]);
     let mut query = of_table("SELECT * FROM t", &[], (**table).clone(), columns_in(columns.iter().map(|it| &it.expr)));
+    if let Some(others) = columns.first().and_then(|it| star(&it.expr, Star::Others)) {
+        select_of(&mut query).projection = vec![SelectItem::UnnamedExpr(others)];
+    }
     select_of(&mut query).projection.extend([
         SelectItem::ExprWithAlias { expr: list(columns.iter().map(label).collect()), alias: name.clone() },
         SelectItem::ExprWithAlias {
-            expr: list(columns.iter().map(|it| it.expr.clone()).collect()),
+            expr: list(
+                columns.iter().map(|it| star(&it.expr, Star::Unpacked).unwrap_or_else(|| it.expr.clone())).collect(),
+            ),
             alias: value.clone(),
         },
     ]);

@@ -13,7 +13,7 @@ use super::{
     functions::REGISTRY,
     long_numbers::keep_digits,
     number,
-    overloads::choose_by_syntax,
+    overloads::{choose_by_syntax, standardize},
     rows::pad_row,
     take,
     typing::hide_texts,
@@ -65,7 +65,26 @@ impl VisitorMut for Rewriter {
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
         choose_by_syntax(expr);
         hide_texts(expr);
+        if let ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) = expr {
+            standardize(data_type);
+        }
         match expr {
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::PGStartsWith, right } => {
+                *expr = call(Ident::new("starts_with"), vec![argument(take(left)), argument(take(right))]);
+            }
+            ast::Expr::CompoundFieldAccess { access_chain, .. } => {
+                for step in access_chain {
+                    if let ast::AccessExpr::Subscript(ast::Subscript::Slice {
+                        lower_bound,
+                        upper_bound,
+                        stride: None,
+                    }) = step
+                    {
+                        lower_bound.get_or_insert_with(|| number(1));
+                        upper_bound.get_or_insert_with(|| ast::Expr::value(ast::Value::Number("-1".into(), false)));
+                    }
+                }
+            }
             // To DataFusion `^` is exclusive or.
             ast::Expr::BinaryOp { left, op: ast::BinaryOperator::BitwiseXor, right } => {
                 *expr = call(Ident::new("power"), vec![argument(take(left)), argument(take(right))]);

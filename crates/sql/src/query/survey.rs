@@ -13,6 +13,7 @@ use super::{
     Composite, Declarations, folded, folded_path,
     functions::{REGISTRY, SERIES, rule_function_named},
     macros,
+    names::Star,
     predict::{Output, model_of},
 };
 use crate::sql_error::{SqlError, suggest};
@@ -215,7 +216,9 @@ impl Surveyor<'_> {
     fn function(&mut self, function: &ast::Function) -> Result<(), SqlError> {
         let name = folded_path(&function.name);
         let own = || self.declared.into_iter().flat_map(Declarations::functions).map(|it| it.name.as_str());
-        if !self.is_expanded && (own().any(|own| own == name) || macros::is_called(function)) {
+        if !self.is_expanded && (own().any(|own| own == name) || macros::is_called(function))
+            || Star::of(function).is_some()
+        {
             return Ok(());
         } else if rule_function_named(&name).is_some() {
             let hint = format!("write `{name}(rules)`, where `rules` is a state table");
@@ -255,7 +258,7 @@ impl Surveyor<'_> {
             }
             check_wildcard(function, &name)?;
         } else if !["unnest", "make_map"].contains(&&*name) && function.args != ast::FunctionArguments::None {
-            let meant = crate::sql_error::closest(
+            let meant = crate::sql_error::misspelt_function(
                 &name,
                 &Vec::from_iter(REGISTRY.names().filter(|it| is_accepted(it)).chain(macros::names()).chain(own())),
             );

@@ -10,6 +10,7 @@ use datafusion_sql::sqlparser::{
     tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
 
+use super::names::Star;
 use crate::sql_error::SqlError;
 
 /// After the first argument of these, `x -> ...` is a lambda function.
@@ -26,6 +27,10 @@ const TAKE_A_LAMBDA: [&str; 11] = [
     "array_reduce",
     "reduce",
 ];
+/// Of those inside one type.
+const MOST_STRUCTS: usize = 100;
+const QUERIES: [&str; 4] = ["select", "from", "with", "values"];
+const SET_OPERATORS: [&str; 3] = ["union", "except", "intersect"];
 const AFTER_FROM: [&str; 7] = ["where", "group", "having", "window", "qualify", "order", "limit"];
 
 /// The words of a mark, which is a text of a kind that nothing else accepts.
@@ -36,6 +41,23 @@ pub(super) fn mark_of(expr: &ast::Expr) -> Option<&str> {
     Some(words)
 }
 
+/// `1_000` is read as a number and a name.
+pub(super) fn join_digits(tokens: &mut Vec<TokenWithSpan>) {
+    let are_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+    tokens.dedup_by(|next, last| match (&mut last.token, &next.token) {
+        (Token::Number(digits, _), Token::Word(word))
+            if are_digits(digits)
+                && word.quote_style.is_none()
+                && word.value.strip_prefix('_').is_some_and(|rest| rest.split('_').all(are_digits)) =>
+        {
+            digits.extend(word.value.split('_'));
+            last.span.end = next.span.end;
+            true
+        }
+        _ => false,
+    });
+}
+
 pub(super) fn reword(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
     let words = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_)));
     let mut words = Words { tokens: words.cloned().collect(), has_changed: false };
@@ -44,12 +66,19 @@ pub(super) fn reword(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, S
         match &words.tokens[at].token {
             Token::LParen => words.exclusion(at),
             Token::LBracket => words.comprehension(at),
+            Token::Comma => words.last_comma(at),
+            Token::Mul => words.star(at),
+            Token::Period => words.method(at),
             Token::Word(word) if word.quote_style.is_none() => match &*word.value.to_ascii_lowercase() {
                 "filter" if at > 0 && words.has(at - 1, &Token::RParen) && words.has(at + 1, &Token::LParen) => {
                     words.filter(at);
                 }
                 "pivot" | "unpivot" => words.pivot(at)?,
-                "from" if at == 0 || !words.is(at - 1, "distinct") => words.using_sample(at)?,
+                "from" if words.begins_query(at) => words.using_sample(at).map(|()| words.select_all(at))?,
+                "from" if !words.is(at - 1, "distinct") => words.using_sample(at)?,
+                "select" => words.names_first(at),
+                "as" => words.materialized(at),
+                "struct" => words.struct_type(at),
                 "tablesample" => words.sample(at)?,
                 name if TAKE_A_LAMBDA.contains(&name) => words.arrow(at),
                 _ => {}
@@ -125,6 +154,111 @@ impl Words {
         SqlError::new(cause, hint).at(self.tokens[at].span)
     }
 
+    /// Whether a `FROM` comes first in its query, or just after its `WITH`.
+    fn begins_query(&self, at: usize) -> bool {
+        let before = |steps: usize, words: &[&str]| at >= steps && self.is_any(at - steps, words);
+        let mut depth = 0;
+        let is_opening = |at: &usize| {
+            depth += i32::from(self.has(*at, &Token::RParen)) - i32::from(self.has(*at, &Token::LParen));
+            depth == 0
+        };
+        match at.checked_sub(1).map(|last| &self.tokens[last].token) {
+            None => true,
+            Some(Token::LParen) => true,
+            Some(Token::RParen) => {
+                (1..at).rev().find(is_opening).is_some_and(|open| self.is_any(open - 1, &["as", "materialized"]))
+            }
+            _ => {
+                let words = (1..=3).take_while(|&steps| before(steps, &["all", "distinct", "by", "name"])).count();
+                before(words + 1, &SET_OPERATORS)
+            }
+        }
+    }
+
+    /// `FROM table WHERE ...` selects all columns.
+    fn select_all(&mut self, from: usize) {
+        let end = self.level(from).find(|&at| self.is(at, "select") || self.is_any(at, &SET_OPERATORS));
+        if end.is_none_or(|at| !self.is(at, "select")) {
+            self.replace(from..from, from, "SELECT *", &[]);
+        }
+    }
+
+    /// `SELECT name: value`.
+    fn names_first(&mut self, select: usize) {
+        let first = select + 1 + usize::from(self.is(select + 1, "distinct"));
+        let ends_list = |at| {
+            self.is(at, "from") && !self.is(at - 1, "distinct") || self.is_any(at, &AFTER_FROM) || self.is(at, "union")
+        };
+        let mut ends = Vec::from_iter(self.level(first).filter(|&at| self.has(at, &Token::Comma) || ends_list(at)));
+        match ends.iter().position(|&at| ends_list(at)) {
+            Some(last) => ends.truncate(last + 1),
+            None => ends.push(self.end(first)),
+        }
+        for (item, &end) in ends.iter().enumerate().rev() {
+            let start = item.checked_sub(1).map_or(first, |before| ends[before] + 1);
+            if start + 2 < end && self.has(start + 1, &Token::Colon) {
+                self.replace(start..end, start, "? AS ?", &[start + 2..end, start..start + 1]);
+            }
+        }
+    }
+
+    /// The plan decides how often a `WITH` query is computed.
+    fn materialized(&mut self, at: usize) {
+        let word = at + 1 + usize::from(self.is(at + 1, "not"));
+        if self.is(word, "materialized") && self.has(word + 1, &Token::LParen) && self.is_any(word + 2, &QUERIES) {
+            self.replace(at + 1..word + 1, at, "", &[]);
+        }
+    }
+
+    /// The type `STRUCT(a INT)`.
+    fn struct_type(&mut self, at: usize) {
+        let is_word = |at: usize| matches!(self.tokens.get(at).map(|it| &it.token), Some(Token::Word(_)));
+        let is_type = at > 0 && (self.has(at - 1, &Token::DoubleColon) || self.is(at - 1, "as"));
+        if is_type && self.has(at + 1, &Token::LParen) && is_word(at + 2) && is_word(at + 3) {
+            let mut opens = vec![at + 1];
+            opens.extend(
+                (at + 2..self.end(at + 2)).filter(|&at| self.is(at - 1, "struct") && self.has(at, &Token::LParen)),
+            );
+            for (open, close) in
+                Vec::from_iter(opens.into_iter().take(MOST_STRUCTS).map(|open| (open, self.end(open + 1))))
+            {
+                if self.has(close, &Token::RParen) {
+                    (self.tokens[open].token, self.tokens[close].token, self.has_changed) =
+                        (Token::Lt, Token::Gt, true);
+                }
+            }
+        }
+    }
+
+    /// A list may end with a comma.
+    fn last_comma(&mut self, at: usize) {
+        let is_last = self.has(at + 1, &Token::RBracket) || self.has(at + 1, &Token::RBrace);
+        if is_last || self.is(at + 1, "order") && self.is(at + 2, "by") || self.is(at + 1, "having") {
+            self.replace(at..at + 1, at, "", &[]);
+        }
+    }
+
+    /// `x ** y`, and `*COLUMNS(...)` among arguments.
+    fn star(&mut self, at: usize) {
+        let is_first = at > 0 && [Token::LParen, Token::LBracket, Token::Comma].iter().any(|it| self.has(at - 1, it));
+        if self.has(at + 1, &Token::Mul) {
+            self.replace(at..at + 2, at, "^", &[]);
+        } else if is_first && self.is(at + 1, "columns") && self.has(at + 2, &Token::LParen) {
+            self.replace(at..at + 2, at, &format!("\"{}\"", Star::Unpacked.name()), &[]);
+        }
+    }
+
+    /// In `text.trim()` the name is no keyword.
+    fn method(&mut self, at: usize) {
+        if self.has(at + 2, &Token::LParen)
+            && let Token::Word(word) = &self.tokens[at + 1].token
+            && word.quote_style.is_none()
+        {
+            self.tokens[at + 1].token = Token::make_word(&word.value.to_ascii_lowercase(), Some('"'));
+            self.has_changed = true;
+        }
+    }
+
     /// `FILTER (condition)`.
     fn filter(&mut self, at: usize) {
         if !self.is(at + 2, "where") {
@@ -184,7 +318,7 @@ impl Words {
         let is_bracket = self.has(at + 1, &Token::LParen);
         let on = if is_bracket { self.end(at + 2) + 1 } else { at + 2 };
         let is_statement = match is_bracket {
-            true => self.is_any(at + 2, &["select", "from", "with", "values"]),
+            true => self.is_any(at + 2, &QUERIES),
             false => at == 0 || self.has(at - 1, &Token::LParen) || self.has(at - 1, &Token::RParen),
         };
         if is_statement && self.is(on, "on") {
@@ -229,7 +363,7 @@ impl Words {
 
     /// It is written last, but samples the `FROM`.
     fn using_sample(&mut self, from: usize) -> Result<(), SqlError> {
-        let mut own = self.level(from + 1).take_while(|&at| !self.is_any(at, &["union", "except", "intersect"]));
+        let mut own = self.level(from + 1).take_while(|&at| !self.is_any(at, &SET_OPERATORS));
         let Some(using) = own.find(|&at| self.is(at, "using") && self.is(at + 1, "sample")) else { return Ok(()) };
         drop(own);
         let after = self.until(from + 1, &AFTER_FROM).min(using);

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use datafusion_sql::sqlparser::ast::{self, Ident, Spanned, VisitMut, VisitorMut};
 
 use super::{
-    Resolver, Result, RuleCall,
+    Resolver, Result, RuleCall, Star,
     path::{path_of, separate_path, with_fields},
     scope::{Clause, Scope},
     structs::makes_struct,
@@ -115,6 +115,9 @@ impl VisitorMut for Walk<'_, '_, '_> {
         match expr {
             ast::Expr::Lambda(_) => {
                 return ControlFlow::Break(misplaced_lambda().at(expr.span()));
+            }
+            ast::Expr::Function(function) if Star::of(function).is_some() => {
+                return ControlFlow::Break(Star::misplaced().at(function.name.span()));
             }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);

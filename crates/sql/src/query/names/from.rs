@@ -11,7 +11,7 @@ use super::{
     syntax,
 };
 use crate::{
-    query::{call, folded, folded_path, quoted},
+    query::{call, folded, folded_path, parse::fill, quoted},
     sql_error::SqlError,
     unique::distinct_names,
 };
@@ -45,14 +45,19 @@ impl Resolver<'_> {
             TableFactor::Derived { lateral: is_lateral, subquery, alias, .. } => {
                 (self.query(subquery, if *is_lateral { Some(&lateral) } else { outer })?, alias, None)
             }
-            TableFactor::UNNEST { with_ordinality: true, .. } => {
-                return Err(SqlError::unsupported("WITH ORDINALITY").near("ordinality"));
-            }
-            TableFactor::UNNEST { array_exprs, alias, .. } => {
-                let names: Vec<_> = match (&*alias, &array_exprs[..]) {
+            TableFactor::UNNEST { array_exprs, alias, with_ordinality, .. } => {
+                let mut names: Vec<_> = match (&*alias, &array_exprs[..]) {
                     (Some(alias), [_]) => vec![folded(&alias.name)],
                     (_, lists) => lists.iter().map(|list| format!("unnest({list})")).collect(),
                 };
+                if std::mem::take(with_ordinality) {
+                    let [list] = &array_exprs[..] else {
+                        return Err(SqlError::unsupported("WITH ORDINALITY of several lists").near("ordinality"));
+                    };
+                    let places = fill("generate_series(1, array_length(l))", &[("l", &self.copies.copy(list)?)]);
+                    array_exprs.push(places);
+                    names.push("ordinality".into());
+                }
                 let structs = self.values(array_exprs, Scope::new(&[], Some(&lateral)))?;
                 let alias_columns = &mut alias.get_or_insert_with(|| syntax::alias(&self.unnamed_table())).columns;
                 if alias_columns.is_empty() {

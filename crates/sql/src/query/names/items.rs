@@ -10,7 +10,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Resolver, Result,
     path::path_of,
-    scope::{Column, Scope},
+    scope::{Column, Scope, in_other_capitals},
     spelling::Spelling,
 };
 use crate::{
@@ -39,7 +39,8 @@ impl Resolver<'_> {
     /// `columns` are those of the `FROM`.
     pub(super) fn items(&mut self, list: Vec<SelectItem>, columns: &[Column], scope: Scope) -> Result<Vec<Item>> {
         let (mut items, mut texts) = (vec![], HashSet::new());
-        for (position, item) in list.into_iter().enumerate() {
+        let list = list.into_iter().map(|item| self.repeated_item(item, columns)).collect::<Result<Vec<_>>>()?;
+        for (position, item) in list.into_iter().flatten().enumerate() {
             match item {
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let item = self.item(expr, Some(folded(&alias)), scope.after(&items))?;
@@ -100,6 +101,9 @@ impl Resolver<'_> {
                 let table = table.iter().map(|table| format!("{table}."));
                 table.chain([name.clone()]).chain(fields.iter().map(|field| format!("[{}]", folded(field)))).collect()
             }
+            (Some(column), []) if column.is_series_called(&folded(&path[path.len() - 1])) => {
+                folded(&path[path.len() - 1])
+            }
             (Some(column), []) => column.name.clone(),
             (None, _) => value.to_string(),
         });
@@ -116,29 +120,20 @@ impl Resolver<'_> {
 
     fn wildcard(
         &mut self,
-        mut columns: Vec<&Column>,
+        columns: Vec<&Column>,
         options: ast::WildcardAdditionalOptions,
         scope: Scope,
     ) -> Result<Vec<Item>> {
         let span = options.wildcard_token.0.span;
-        let mut excluded: Vec<Vec<Ident>> = match options.opt_exclude {
-            Some(ast::ExcludeSelectItem::Single(name)) => vec![parts_of(name)],
-            Some(ast::ExcludeSelectItem::Multiple(names)) => names.into_iter().map(parts_of).collect(),
-            None => vec![],
-        };
-        if let Some(except) = options.opt_except {
-            excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(|it| vec![it]));
-        }
-        for path in excluded {
-            let positions = matching(&columns, &path)?;
-            positions.into_iter().rev().for_each(|at| _ = columns.remove(at));
-        }
+        let columns = excluding(columns, &options)?;
         let mut items: Vec<_> = columns.iter().map(|column| self.column_item(column, span)).collect();
         let mut replaced = HashSet::new();
         for replacement in options.opt_replace.into_iter().flat_map(|replace| replace.items) {
             let (name, span) = (folded(&replacement.column_name), replacement.column_name.span);
             match matching(&columns, &[replacement.column_name])?[..] {
-                [at] if replaced.insert(at) => items[at] = self.item(replacement.expr, Some(name), scope)?,
+                [at] if replaced.insert(at) => {
+                    items[at] = self.item(replacement.expr, Some(columns[at].name.clone()), scope)?
+                }
                 [_] => return Err(SqlError::new(format!("`{name}` is replaced twice"), "replace it once").at(span)),
                 _ => return Err(SqlError::ambiguous_column(&name).at(span)),
             }
@@ -165,13 +160,39 @@ fn own_columns<'a>(columns: &'a [Column], table: &str) -> Vec<&'a Column> {
     own
 }
 
-fn parts_of(name: ast::ObjectName) -> Vec<Ident> {
+/// The columns of a `*` without those of its `EXCLUDE`.
+pub(super) fn excluding<'a>(
+    mut columns: Vec<&'a Column>,
+    options: &ast::WildcardAdditionalOptions,
+) -> Result<Vec<&'a Column>> {
+    let mut excluded: Vec<Vec<Ident>> = match &options.opt_exclude {
+        Some(ast::ExcludeSelectItem::Single(name)) => vec![parts_of(name)],
+        Some(ast::ExcludeSelectItem::Multiple(names)) => names.iter().map(parts_of).collect(),
+        None => vec![],
+    };
+    if let Some(except) = &options.opt_except {
+        excluded
+            .extend([&except.first_element].into_iter().chain(&except.additional_elements).map(|it| vec![it.clone()]));
+    }
+    for path in excluded {
+        let positions = matching(&columns, &path)?;
+        positions.into_iter().rev().for_each(|at| _ = columns.remove(at));
+    }
+    Ok(columns)
+}
+
+fn parts_of(name: &ast::ObjectName) -> Vec<Ident> {
     name.0.iter().filter_map(|part| part.as_ident().cloned()).collect()
 }
 
 /// The positions of the columns of a `*` that have this name. There must be one.
-fn matching(columns: &[&Column], path: &[Ident]) -> Result<Vec<usize>> {
-    let parts: Vec<_> = path.iter().map(folded).collect();
+pub(super) fn matching(columns: &[&Column], path: &[Ident]) -> Result<Vec<usize>> {
+    let mut parts: Vec<_> = path.iter().map(folded).collect();
+    if let Some(name) = parts.last_mut()
+        && let Some(own) = in_other_capitals(name, columns.iter().map(|column| &*column.name))
+    {
+        *name = own.into();
+    }
     let is_meant = |column: &Column| match &parts[..] {
         [name] => column.name == *name,
         [table, name] => column.name == *name && column.is_in(table),

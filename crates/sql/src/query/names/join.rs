@@ -13,7 +13,7 @@ use datafusion_sql::sqlparser::{
 use super::{
     Resolver, Result,
     from::refuse_repeats,
-    scope::{Column, Scope, find_bare},
+    scope::{Column, Scope, find_bare, in_other_capitals},
     syntax,
 };
 use crate::{
@@ -176,7 +176,8 @@ fn shared_columns(constraint: &JoinConstraint, columns: &[Column], middle: usize
             let hint = "one side of this join has it twice; join with ON, and put its table's name before it".into();
             SqlError { hint, ..sql_error }.near("natural").at(name.span)
         };
-        find_bare(side, name).map_err(ambiguous)?.ok_or_else(unknown)
+        let own = in_other_capitals(&written, side.iter().map(|it| &*it.name)).unwrap_or(&written);
+        find_bare(side, &Ident::with_quote_and_span('"', name.span, own)).map_err(ambiguous)?.ok_or_else(unknown)
     };
     let shared = |name| Ok(Shared { left: find(left, name)?, right: middle + find(right, name)?, span: name.span });
     names.iter().map(shared).collect()

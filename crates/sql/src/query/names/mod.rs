@@ -15,6 +15,7 @@ mod scope;
 mod select;
 mod sets;
 mod spelling;
+mod stars;
 mod structs;
 mod syntax;
 
@@ -26,7 +27,9 @@ use datafusion_sql::sqlparser::ast;
 use self::scope::{Column, Scope};
 pub use self::{
     path::{path_of, separate_path, with_fields},
+    scope::in_other_capitals,
     sets::SetOperation,
+    stars::{Star, star_of},
     syntax::alias,
 };
 use super::{declarations::Room, folded, predict::Models, quoted, slashes::Repeats};

@@ -11,6 +11,7 @@ use super::{Result, RuleColumn, items::Item, structs::Structs};
 use crate::{
     query::{
         folded,
+        functions::SERIES,
         parts::{Parts, any_part},
         quoted,
     },
@@ -46,6 +47,11 @@ impl Column {
         self.table.as_deref() == Some(table)
     }
 
+    /// Whether it is the column of `range(...)` or its like, which DuckDB calls as the function.
+    pub fn is_series_called(&self, name: &str) -> bool {
+        SERIES.contains(&name) && self.name == "value" && self.is_in(name)
+    }
+
     /// A reference to it, whose errors are reported at `span`.
     pub fn reference(&self, span: Span) -> ast::Expr {
         let path = [&self.unique_table, &self.unique].map(|name| Ident::with_quote_and_span('"', span, name));
@@ -66,6 +72,12 @@ pub fn find_bare(columns: &[Column], name: &Ident) -> Result<Option<usize>> {
         (_, Some(_)) => Err(SqlError::ambiguous_column(&wanted).at(name.span)),
         (only, None) => Ok(only),
     }
+}
+
+/// The one of the `known` names that `name` differs from only in its capitals, unless it is among them itself.
+pub fn in_other_capitals<'a>(name: &str, known: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let mut alike = known.filter(|it| it.eq_ignore_ascii_case(name));
+    alike.next().filter(|first| *first != name && alike.all(|other| other == *first))
 }
 
 /// The names of one clause of one query.
@@ -151,6 +163,19 @@ impl<'a> Scope<'a> {
                 None => {}
             }
         }
+        let columns = || self.chain().flat_map(|scope| scope.columns);
+        let with = |at: usize, name: &str| {
+            let mut path = path.to_vec();
+            path[at] = Ident::with_quote_and_span('"', path[at].span, name);
+            self.find(&path)
+        };
+        if let [table, name, ..] = &names[..]
+            && let Some(own) = in_other_capitals(name, columns().filter(|it| it.is_in(table)).map(|it| &*it.name))
+        {
+            return with(1, own);
+        } else if let Some(own) = in_other_capitals(&names[0], columns().map(|it| &*it.name)) {
+            return with(0, own);
+        }
         for (depth, scope) in self.chain().enumerate() {
             if let Some(at) = scope.with_items(scope.earlier, Clause::Plain).find_item(&path[0])? {
                 let item = &scope.earlier[at];
@@ -160,6 +185,11 @@ impl<'a> Scope<'a> {
         }
         let known: Vec<_> = self.chain().flat_map(|scope| scope.columns).map(|column| &*column.name).collect();
         let known = known.into_iter().chain(self.items.iter().chain(self.earlier).map(|item| &*item.output.name));
+        if let Some(own) = in_other_capitals(&names[0], known.clone()) {
+            return with(0, own);
+        } else if let Some(series) = columns().find(|it| it.is_series_called(&names[0]) && names.len() == 1) {
+            return Ok(of_column(series, 1));
+        }
         Err(SqlError::unknown_column(&names.join("."), &names[names.len() - 1], known).at(span))
     }
 

@@ -33,6 +33,7 @@ impl Resolver<'_> {
             select.flavor = ast::SelectFlavor::Standard;
         }
         let items = self.items(std::mem::take(&mut select.projection), &columns, scope)?;
+        select.selection.iter_mut().try_for_each(|condition| self.repeat_condition(condition, &columns))?;
         self.expressions(&mut select.selection, scope.after(&items))?;
         self.expressions(&mut select.named_window, scope.with_items(&items, Clause::Plain))?;
         // DataFusion would expand a window that uses itself without end.

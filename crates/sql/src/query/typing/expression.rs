@@ -3,6 +3,7 @@
 use std::mem::discriminant;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
+use baton_scalars::{JSON_PARTS, TRY_JSON_PARTS};
 use baton_types::partly_cast;
 use datafusion_common::{
     DFSchema, Result, ScalarValue,
@@ -28,6 +29,7 @@ use crate::{
     kernels,
     query::{
         FIRST,
+        functions::REGISTRY,
         long_numbers::{beside_floats, unpadded},
         overloads::OfTextOrList,
         slashes::Divisor,
@@ -120,6 +122,7 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
         }
         _ => {}
     }
+    read_lists(&outline, &mut operands);
     let wanted = prepare(&mut outline, &mut operands, schema)?;
     let stand_in = put_together(outline.clone(), operands.iter().map(Operand::stand_in))?;
     let data_type = stand_in.get_type(schema).unwrap_or(DataType::Null);
@@ -141,6 +144,19 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
     result.origin = origin.filter(|_| result.origin == Origin::Other).unwrap_or(result.origin);
     wanted.into_iter().for_each(|wanted| result.cast(wanted));
     Ok(result)
+}
+
+/// A text that is cast to a list is JSON. Arrow would make a list of the whole text.
+fn read_lists(outline: &Expr, operands: &mut [Operand]) {
+    if let (Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), [text]) = (outline, operands)
+        && text.data_type.is_string()
+        && field.data_type().is_nested()
+    {
+        let name = if let Expr::Cast(_) = outline { JSON_PARTS } else { TRY_JSON_PARTS };
+        let model = datafusion_expr::cast(lit(ScalarValue::Null), field.data_type().clone());
+        let parts = REGISTRY.scalars[name].call(vec![std::mem::take(&mut text.expr), model]);
+        *text = Operand::new(parts, with_leaves(&baton_types::in_plan(field.data_type()), |_| DataType::Utf8));
+    }
 }
 
 /// Casts the operands of one part, and gives the type that its result must be cast to, if any.

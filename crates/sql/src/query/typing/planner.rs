@@ -1,23 +1,47 @@
 //! Operators that DataFusion's planner would refuse for their types.
 
 use arrow::datatypes::{DataType, TimeUnit};
+use baton_scalars::{SIGNED_SUBSTRING, TEXT_SLICE};
 use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{
-    Expr, ExprSchemable, GetFieldAccess, cast,
+    Expr, ExprSchemable, GetFieldAccess, cast, lit,
     planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr},
 };
 use datafusion_functions_nested::expr_fn::array_element;
 use datafusion_sql::sqlparser::ast::BinaryOperator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 
-use crate::kernels::{self, INTERVAL};
+use crate::{
+    kernels::{self, INTERVAL},
+    query::functions::REGISTRY,
+};
 
 #[derive(Debug)]
 pub struct Operators;
 
 impl ExprPlanner for Operators {
-    /// DataFusion would make its own aggregate `nth_value` of an item of `array_agg`.
-    fn plan_field_access(&self, access: RawFieldAccessExpr, _: &DFSchema) -> Result<PlannerResult<RawFieldAccessExpr>> {
+    fn plan_field_access(
+        &self,
+        access: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        let own = || access.expr.get_type(schema).unwrap_or(DataType::Null);
+        let called = |name: &str, more: &[&Expr]| {
+            REGISTRY.scalars[name].call([&access.expr].iter().chain(more).map(|&it| it.clone()).collect())
+        };
         Ok(match (&access.expr, &access.field_access) {
+            (_, GetFieldAccess::ListRange { start, stop, stride }) if **stride == lit(1_i64) && own().is_string() => {
+                PlannerResult::Planned(called(TEXT_SLICE, &[start, stop]))
+            }
+            (_, GetFieldAccess::ListIndex { key }) if own().is_string() => {
+                PlannerResult::Planned(called(SIGNED_SUBSTRING, &[key, &lit(1_i64)]))
+            }
+            // DataFusion takes only a constant key.
+            (_, GetFieldAccess::ListIndex { key })
+                if key.as_literal().is_none() && matches!(own(), DataType::Map(..)) =>
+            {
+                PlannerResult::Planned(array_element(called("map_extract", &[key]), lit(1_i64)))
+            }
+            // It would make its own aggregate `nth_value` of this.
             (Expr::AggregateFunction(call), GetFieldAccess::ListIndex { key }) if call.func.name() == "array_agg" => {
                 PlannerResult::Planned(array_element(access.expr.clone(), (**key).clone()))
             }
