@@ -342,6 +342,14 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: array, items: {type: object, required: [id, params]}}}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/checks:
+    post:
+      operationId: check
+      summary: Finds a workflow's errors as a submission would, and runs nothing.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Submit"}}}}
+      responses:
+        "200": {description: It is valid., content: {application/json: {schema: {$ref: "#/components/schemas/Outline"}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/queries:
     post:
       operationId: query
@@ -663,6 +671,25 @@ components:
         models: {$ref: "#/components/schemas/SentModels"}
         owner: {type: string, description: A secured cluster goes by the token instead.}
         workers: {type: [integer, "null"], description: "How many to use. Left out, the size of the input decides."}
+    Outline:
+      type: object
+      required: [name, iterations, inputs, sinks, tables, unseen_rules]
+      properties:
+        name: {type: string}
+        iterations: {type: [integer, "null"], description: "The most that it runs, unless it is endless."}
+        inputs: {type: integer}
+        sinks: {type: integer}
+        tables:
+          description: "Its steps, state and carried tables."
+          type: array
+          items:
+            type: object
+            required: [kind, name, columns]
+            properties:
+              kind: {type: string}
+              name: {type: string}
+              columns: {description: The name and the type of each., type: array, items: {type: array, items: {type: string}}}
+        unseen_rules: {description: "Each rule set with rules that only a run can check, and which those are.", type: array, items: {type: array, items: {type: string}}}
     Query:
       type: object
       required: [sql]

@@ -98,6 +98,7 @@ def test_every_answer_is_as_described(secured, claims):
     secured.wait_for_phase("f", "finished")
     assert ask("diff", id="a", sink=sink["name"], other="f", key="claim_id")
     assert ask("query", {"sql": "SELECT 7 AS n FROM 'claims/' LIMIT 1", "data": str(claims)}, format="csv") == b"n\n7\n"
+    assert ask("check", submission)["tables"]
     ask("sweep", submission | {"workflow": "{params: {n: 1}, loop: {iterations: 1}}", "values": {"n": [1, 2]}})
 
     endless = "{loop: {iterations: 1000000000}, state: {s: {start: SELECT 1 AS n}}}"

@@ -17,6 +17,7 @@ TABLE = """
         TIMESTAMP '2025-01-01' + to_hours(i // 3 * 17) AS filed
     FROM range(3000) AS r(i)"""
 NARROW = "(SELECT policy, kind, paid FROM t)"
+CAPITALS = '(SELECT kind AS "Kind", paid AS "PAID", third AS "Third" FROM t)'
 UNORDERED = [
     "SELECT id, paid / 100 AS hundreds, hundreds > 2 AS is_large, NOT is_large AS is_small FROM t WHERE hundreds > 1",
     "SELECT id + 1 AS id, id AS same, -id AS policy FROM t WHERE policy = 7",
@@ -44,6 +45,17 @@ UNORDERED = [
     "SELECT reserved, mad(paid) AS m, entropy(kind) AS e, mode(id < 9) AS usual, kurtosis(paid) AS k FROM"
     " t GROUP BY ROLLUP (reserved)",
     "SELECT policy, list_transform(list(id ORDER BY id), lambda x: x - min(id)) AS since FROM t GROUP BY policy",
+    "WITH a AS MATERIALIZED (FROM t WHERE third = 1) FROM a QUALIFY rank() OVER (ORDER BY id) < 9 UNION FROM t WHERE id = 0",
+    "SELECT n: count(*), kind, twice: n * 2 FROM t GROUP BY kind, HAVING n > 1",
+    "SELECT count(*) - count(COLUMNS(*)), max(COLUMNS('^(p.*)d$')) AS 'most_\\1' FROM t",
+    "SELECT third, year(COLUMNS(['filed'])), [*COLUMNS('^(id|policy)$')] AS l FROM t WHERE COLUMNS(['id', 'paid']) > 99",
+    "UNPIVOT (SELECT id, policy, reserved FROM t) ON COLUMNS(* EXCLUDE (id)) INTO NAME what VALUE n",
+    f"SELECT c.kind, sum(paid) AS total FROM {CAPITALS} AS c JOIN (SELECT 1 AS third) USING (third) GROUP BY kind",
+    f"SELECT * EXCLUDE (kind) FROM {CAPITALS} WHERE third = 1",
+    f"SELECT paid * 2 AS paid FROM {CAPITALS} WHERE paid > 200",
+    "SELECT range, v, i FROM range(2), unnest([7, range]) WITH ORDINALITY AS u(v, i)",
+    "SELECT policy, list(kind) AS l, histogram(third) AS h, max(paid, 3) AS m, arg_min(kind, id, 2) AS a, bit_xor(id) AS x "
+    "FROM (FROM t ORDER BY id DESC) GROUP BY policy",
 ]
 ORDERED = [
     "SELECT kind, id FROM t ORDER BY ALL DESC",
@@ -55,6 +67,11 @@ REFUSED = {
     "SELECT later + 1 AS sooner, id AS later FROM t": "there is no column `later`",
     "PIVOT t ON kind USING sum(paid)": "write `ON kind IN",
     "SELECT * FROM t USING SAMPLE 10%": "REPEATABLE (42)",
+    "SELECT COLUMNS('^x') FROM t": "COLUMNS finds no column",
+    "SELECT 1 FROM t GROUP BY COLUMNS(*)": "COLUMNS cannot stand here",
+    """SELECT id FROM (SELECT 1 AS "Id", 2 AS "ID")""": "Capitals need double quotes",
+    "SELECT abs([kind]) FROM t": "abs(VARCHAR[])",
+    "SELECT CAST(kind AS INT[]) FROM t": "as JSON",
     "SELECT random() FROM t": "random_uniform(id, 42)",
     "SELECT list_filter([1], lambda x: x > (SELECT 1))": "cannot hold a subquery",
     "SELECT list_transform([id], lambda x: sum(x)) FROM t GROUP BY id": "an aggregate or a window function of",
@@ -105,6 +122,13 @@ def test_a_refusal_says_what_to_write(cluster, data, query):
     assert done.returncode == 1 and REFUSED[query] in done.stderr
 
 
+def test_lists_without_an_order_have_one_answer_and_stay_aligned(cluster, other_ways, data):
+    query = "SELECT list(paid) AS a, list(id) AS b, string_agg(third, '') AS c FROM t"
+    want = "SELECT list(paid ORDER BY paid, id), list(id ORDER BY paid, id), string_agg(third, '' ORDER BY paid, id)"
+    for each in cluster, *other_ways.values():
+        assert rows(answer(each, data, query)) == [list(duckdb.sql(f"{want} FROM ({TABLE})").fetchone())]
+
+
 def test_older_wordings_of_lambdas_and_paths(cluster, data):
     total = "list_reduce(list_filter([1, 2, id], x -> x > 1), (a, b) -> a + b)"
     query = f"SELECT {total} FROM read_parquet('t.parquet') WHERE id = 9"
@@ -118,6 +142,7 @@ def test_older_wordings_of_lambdas_and_paths(cluster, data):
         ("list_filter([1], lambda x: severity > 'low')", True),
         ("list_filter([severity], lambda x: x > 'low')", True),
         ("median(severity) OVER (ORDER BY id ROWS 2 PRECEDING)", True),
+        ("max(severity, 2)", True),
         ("list_filter([severity], lambda x: x = severity)", False),
     ],
 )
@@ -205,7 +230,7 @@ state:
     start: |
       SELECT * FROM (VALUES (1, 'month(filed) = 2 AND jaro_winkler_similarity(kind, ''hoem'') > 0.8', 1),
         (2, 'len(list_filter(shifted(id), lambda x: x % 7 = 0)) > 0', 2),
-        (3, 'hash(id) % 2 = 0', 4)) AS r(rule_id, predicate, weight)
+        (3, 'hash(id) % 2 = 0 AND third IN [0, 1, 2] AND "Reserved".concat(''ab'')[-1:] = ''b''', 4)) AS r(rule_id, predicate, weight)
     next: SELECT * FROM rules
 steps:
   scored: |

@@ -10,6 +10,7 @@ import pytest
 import yaml
 
 from harness import ROOT, baton
+from peers.engines import Baton, parts
 
 GROUPS = {
     "a large mean": [1e9, 1e9 + 1, 1e9 + 2],
@@ -99,3 +100,17 @@ def test_formula_for_a_missing_function(function, data, cluster, tmp_path):
 def test_formula_for_an_interval_that_varies(data, cluster, tmp_path):
     [formula] = formulas_recommended_for("date + INTERVAL days DAY", data, tmp_path)
     assert_means(formula, "date + INTERVAL (days) DAY", data, cluster, tmp_path / "out")
+
+
+def test_no_function_of_duckdb_is_taken_for_a_misspelling(tmp_path):
+    names = duckdb.sql(
+        "SELECT DISTINCT function_name FROM duckdb_functions() WHERE function_type <> 'table'"
+    ).fetchall()
+    calls, ours = (
+        [f'"{name}"(id)' for (name,) in names if name.isidentifier() and name.islower()],
+        Baton(None, tmp_path),
+    )
+    refusals = {call: why for part in parts(calls) for call, why in ours.refusals(part).items()}
+    assert {
+        call: why for call, why in refusals.items() if re.search(r"did you mean|\w \{ \w+: |UserDefined", why)
+    } == {}

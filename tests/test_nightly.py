@@ -77,7 +77,7 @@ def test_checks_that_hold_leave_no_trace_and_a_fork_may_lift_one(runs, tmp_path)
     [
         ("SELECT * FROM big WHERE x >= 0", "iteration 1: check `c` has failed, in the row with x = "),
         ("SELECT x, x, [x] AS l, NULL AS n FROM big WHERE x = 77 AND $last", "2: check `c` has failed, in the row"),
-        ("SELECT x FROM big WHERE 1 // (x - 5) > 9", "step `c`: Arrow error: Divide by zero"),
+        ("SELECT x FROM big WHERE 1 // (x - 5) > 9", "step `c`: Divide by zero"),
     ],
 )
 def test_a_check_of_a_large_input_without_any_sink(check, words, runs):

@@ -130,3 +130,21 @@ def test_but_a_rule_may_read_it_too(runs):
         [5] * 2,
     )
     assert "would change nothing" in runs.refusal("fork", run, "--at", 1, "--set", "direct=2")
+
+
+def test_check_asks_a_cluster_for_what_only_that_can_read(runs):
+    steps = {"steps": {"a": "SELECT 1 AS n, 'x' AS s"}, "sinks": {"out": {"from": "a"}}}
+    runs.cluster.wait_for_phase(first := runs.submit(steps), "finished")
+    reading = {"inputs": {"t": {"run": first, "table": "sinks/out"}}, "steps": {"b": "SELECT n / 2 AS half, s FROM t"}}
+    command = ("check", file := runs.file(reading), "--data", runs.data)
+    assert "name one with --cluster" in baton(*command, check=False).output
+    assert "`/` of two integers" in baton(*command, "--cluster", runs.cluster.file, check=False).output
+    baton(*command, "--fix", env={"BATON_CLUSTER": str(runs.cluster.file)})
+    assert "n // 2" in file.read_text()
+    assert "step b: half BIGINT, s VARCHAR" in baton(*command, "--cluster", runs.cluster.file).stdout
+
+    checked = baton(
+        "check", runs.file(steps), "--data", runs.data, "--json", env={"BATON_CLUSTER": str(runs.data / "none.json")}
+    )
+    table = {"kind": "step", "name": "a", "columns": [["n", "BIGINT"], ["s", "VARCHAR"]]}
+    assert json.loads(checked.stdout)["tables"] == [table]

@@ -29,6 +29,7 @@ ROUTES = {
     "GET /v1/runs": (TOKEN, ""),
     "POST /v1/runs": (GROUP, ""),
     "POST /v1/sweeps": (GROUP, ""),
+    "POST /v1/checks": (GROUP, ""),
     "POST /v1/queries": (GROUP, ""),
     "GET /v1/runs/{id}": (GROUP, ""),
     "GET /v1/runs/{id}/state": (GROUP, ""),
@@ -100,6 +101,7 @@ def body(template, role, data):
     submission = new | {"workflow": "params: {p: 1}\nloop: {iterations: 1}", "data": str(data)}
     return {
         "/v1/runs": submission,
+        "/v1/checks": submission,
         "/v1/queries": {"sql": "SELECT * FROM 't.csv'", "data": str(data.parent.parent)},
         "/v1/sweeps": submission | {"values": {"p": [1]}},
         "/v1/runs/{id}/fork": new | {"version": 1},

@@ -75,6 +75,11 @@ pub(crate) fn add_body(details: &mut Details, head: &Parts, body: &[u8]) {
     {
         (details.workflow, details.data) = (Some(measure(&(workflow + &sql))), Some(without_padding(data)));
     }
+    if route(head) == "/v1/checks"
+        && let Ok(Submit { workflow, data, .. }) = serde_json::from_slice(body)
+    {
+        (details.workflow, details.data) = (Some(measure(&workflow)), Some(without_padding(data)));
+    }
     let new_run = match route(head) {
         "/v1/runs" => serde_json::from_slice(body).map(|it: Submit| (it.id, Some(it.workflow), Some(it.data))),
         "/v1/sweeps" => serde_json::from_slice(body).map(|it: Sweep| (it.id, Some(it.workflow), Some(it.data))),

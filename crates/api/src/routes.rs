@@ -91,6 +91,7 @@ fn guarded(guard: Option<Arc<Guard>>, metrics: Arc<Metrics>) -> Router {
         .route("/v1/runs/{id}/page", get(page))
         .route("/v1/runs/{id}/rows", get(rows))
         .route("/v1/runs/{id}/{control}", post(control))
+        .route("/v1/checks", post(check))
         .route("/v1/queries", post(query))
         .route("/v1/addresses", get(addresses))
         .route("/v1/workers", get(workers))
@@ -116,6 +117,15 @@ async fn submit(
     let submit = body?.0;
     let submit = Submit { owner: caller.name_or(submit.owner), ..submit };
     own_run(&caller, worker.submit(submit, query?.0).await?)
+}
+
+async fn check(
+    Extension(worker): Extension<Worker>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Submit>, JsonRejection>,
+) -> Answer<Json<impl serde::Serialize>> {
+    let submit = body?.0;
+    Ok(Json(worker.check(Submit { owner: caller.name_or(submit.owner), ..submit }).await?))
 }
 
 /// The answer to a request for a new run. Callers would take another's rows for the answer to their own workflow.

@@ -175,7 +175,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Demo(args) => block_on(demo::demo(args, format)),
         Command::Gen(args) => generate::generate(args, format),
         Command::Sql(args) => block_on(commands::sql::sql(args, format)),
-        Command::Check(args) => check::check(args, format),
+        Command::Check(args) => block_on(check::check(args, format)),
         Command::Explain(args) => block_on(explain::explain(args, format)),
         Command::Run(args) => block_on(run::run(args, format)),
         Command::Submit(args) => block_on(submit::submit(args, format)),

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use baton_protocol::queries::{AnswerFrame, Query};
+use baton_protocol::{
+    queries::{AnswerFrame, Query},
+    view::Submit,
+};
 use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
+use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::{
@@ -35,6 +39,12 @@ struct Frames {
 }
 
 impl Client {
+    /// What a valid workflow makes. Nothing is run or stored.
+    pub async fn check<Outline: DeserializeOwned>(&self, submit: &Submit) -> Result<Outline, Error> {
+        let (json, limit) = (Some(serde_json::json!(submit)), Duration::from_secs(900));
+        self.call(Request { json, limit, ..Request::new(Method::POST, &["v1", "checks"]) }).await
+    }
+
     /// Returns once the first rows have come, however long the query takes.
     pub async fn query(&self, query: &Query) -> Result<Answer, Error> {
         let (json, options) = (Some(serde_json::json!(query)), vec![("format", "frames".into())]);

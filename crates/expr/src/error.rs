@@ -44,6 +44,11 @@ impl EvalError {
         }
     }
 
+    /// Which library has found it means nothing to a user.
+    fn invalid(message: &str) -> Self {
+        Self::Invalid(message.trim_start_matches("Execution error: ").trim_start_matches("Arrow error: ").into())
+    }
+
     /// Whether it is the workflow's or its data's, and not the plan's or the worker's.
     pub fn is_of_workflow(&self) -> bool {
         matches!(self, Self::Invalid(_) | Self::Carried(_))
@@ -58,7 +63,7 @@ impl From<Shortage> for EvalError {
 
 impl From<ArrowError> for EvalError {
     fn from(error: ArrowError) -> Self {
-        if is_lack_of_room(&error) { Self::NoRoom(error.to_string()) } else { Self::Invalid(error.to_string()) }
+        if is_lack_of_room(&error) { Self::NoRoom(error.to_string()) } else { Self::invalid(&error.to_string()) }
     }
 }
 
@@ -69,7 +74,7 @@ impl From<DataFusionError> for EvalError {
             DataFusionError::ArrowError(error, _) => is_lack_of_room(error),
             root => matches!(root, DataFusionError::ResourcesExhausted(_) | DataFusionError::IoError(_)),
         };
-        if is_lack_of_room { Self::NoRoom(error.strip_backtrace()) } else { Self::Invalid(error.strip_backtrace()) }
+        if is_lack_of_room { Self::NoRoom(error.strip_backtrace()) } else { Self::invalid(&error.strip_backtrace()) }
     }
 }
 

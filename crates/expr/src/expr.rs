@@ -179,15 +179,26 @@ impl Expr {
 
     /// The expressions directly below this one.
     pub fn children(&self) -> Vec<&Expr> {
+        let mut children = Vec::new();
+        self.any_child(|child| {
+            children.push(child);
+            false
+        });
+        children
+    }
+
+    /// Tests those from left to right, until `test` holds of one.
+    #[inline]
+    pub(crate) fn any_child<'a>(&'a self, mut test: impl FnMut(&'a Expr) -> bool) -> bool {
         use ExprKind::*;
         match &self.kind {
-            Column(_) | Literal(_) | Iteration | Last => vec![],
-            Binary(_, left, right) | Raise(left, right) => vec![left, right],
-            Try(x) | ErrorOf(x, _) | RangeBucket(x, _) | Likely(x, _) => vec![x],
-            Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => vec![x],
-            Case(arms, otherwise) => arms.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect(),
-            Function(_, arguments) | InRow(arguments, _) => arguments.iter().collect(),
-            Rules(call) => call.arguments.iter().flatten().collect(),
+            Column(_) | Literal(_) | Iteration | Last => false,
+            Binary(_, left, right) | Raise(left, right) => test(left) || test(right),
+            Try(x) | ErrorOf(x, _) | RangeBucket(x, _) | Likely(x, _) => test(x),
+            Not(x) | Negate(x) | IsNull(x) | Cast(x) | TryCast(x) | InList(x, _) => test(x),
+            Case(arms, otherwise) => arms.iter().any(|(when, then)| test(when) || test(then)) || test(otherwise),
+            Function(_, arguments) | InRow(arguments, _) => arguments.iter().any(test),
+            Rules(call) => call.arguments.iter().flatten().any(test),
         }
     }
 

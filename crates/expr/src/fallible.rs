@@ -40,7 +40,7 @@ const TOTAL_ON_FLOATS: [&str; 11] =
 impl Expr {
     /// Whether there may be a row for which it is an error.
     pub fn can_fail(&self) -> bool {
-        !self.catches_errors() && (!is_total(self) || self.children().into_iter().any(Expr::can_fail))
+        !self.catches_errors() && (!is_total(self) || self.any_child(Expr::can_fail))
     }
 
     /// Whether its outermost step has a result for any values that its arguments can have.
@@ -61,7 +61,7 @@ fn is_total(expr: &Expr) -> bool {
         Column(_) | Literal(_) | Iteration | Last | Not(_) | IsNull(_) | Case(..) | Try(_) | ErrorOf(..) => true,
         InRow(..) => true,
         // A kernel may fail for some item of a list or a struct, although it has a result for any plain value.
-        _ if expr.children().iter().any(|child| child.data_type.is_nested()) => false,
+        _ if expr.any_child(|child| child.data_type.is_nested()) => false,
         InList(..) => true,
         TryCast(value) => gives_null_for_misfits(&value.data_type, &expr.data_type),
         Negate(_) => expr.data_type.is_floating(),

@@ -36,7 +36,9 @@ impl Expr {
 
     /// How many expressions it consists of, counting itself.
     pub fn size(&self) -> usize {
-        1 + self.children().into_iter().map(Self::size).sum::<usize>()
+        let mut parts = 0;
+        self.visit(&mut |_| parts += 1);
+        parts
     }
 
     pub(crate) fn depth(&self) -> usize {

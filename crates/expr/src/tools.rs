@@ -34,7 +34,10 @@ impl Expr {
     /// Calls `visitor` on itself and on everything below it.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
         visitor(self);
-        self.children().into_iter().for_each(|child| child.visit(visitor));
+        self.any_child(|child| {
+            child.visit(visitor);
+            false
+        });
     }
 
     /// Calls `visitor` on everything below it, and then on itself.
@@ -45,7 +48,7 @@ impl Expr {
 
     /// Whether `test` holds of it or of anything below it.
     pub fn any(&self, test: &impl Fn(&Expr) -> bool) -> bool {
-        test(self) || self.children().into_iter().any(|child| child.any(test))
+        test(self) || self.any_child(|child| child.any(test))
     }
 
     /// The same expression over columns that have moved.

@@ -1,4 +1,4 @@
-//! Answering a query. It is checked as a submission is, with the client's rights, and nothing of it is stored.
+//! Answering a query, and checking a workflow. Either is checked as a submission is, with the client's rights, and nothing of it is stored.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use baton_protocol::{
     record::{Facts, RunRecord},
     view::{Refusal, Submit},
 };
-use baton_submission::{Question, Submission};
+use baton_submission::{Outline, Question, Submission};
 use tokio::sync::mpsc::{self, Receiver};
 
 use crate::{Worker, encode_table, schema_of};
@@ -21,6 +21,17 @@ const FRAMES_AHEAD: usize = 4;
 const PERMISSION_LASTS: Duration = Duration::from_secs(1);
 
 impl Worker {
+    /// Finds the errors that submitting the `request` would find in its workflow and inputs.
+    pub async fn check(&self, request: Submit) -> Result<Outline, Refusal> {
+        request.validate()?;
+        let parts = &self.parts;
+        if !parts.registry.is_open() {
+            parts.registry.get(&request.id).await.map_err(crate::unavailable)?;
+        }
+        let checked = parts.plans.outline(&parts.inputs, parts.fleet.me.table_bytes, &request, self.capturing());
+        self.while_it_fits(checked).await?
+    }
+
     /// Returns once the answer is computed, with its head and the way to its other frames. The query ends if that is dropped.
     pub async fn query(&self, query: Query) -> Result<(AnswerFrame, Receiver<AnswerFrame>), Refusal> {
         let (parts, Query { sql, data, workflow, tables, params, models, owner, workers }) = (&self.parts, query);

@@ -27,7 +27,7 @@ pub use baton_cluster::{DEFAULT_CATALOG_BYTES, MOST_CATALOG_BYTES, Pose, Unfit, 
 pub use baton_optimizer::Replanning;
 pub use baton_runtime::CacheBudgets;
 
-pub use baton_submission::{DRY_RUN_TASK, Sharing, Tuning, check};
+pub use baton_submission::{DRY_RUN_TASK, Definition, Sharing, Tuning, check};
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]

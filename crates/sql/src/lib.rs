@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::Sections;
 pub use crate::{
-    compile::unseen_rules,
+    compile::{Outline, TableOutline},
     file::{Assembled, MAX_FILE_BYTES, ONLY_STARTS, Question, additions_to_input},
     params::with_settings,
     paths::fill_path,
@@ -213,6 +213,12 @@ impl Workflow {
     pub fn carried_columns(&self, facts: &[InputFacts]) -> Vec<Option<Vec<String>>> {
         let facts = Vec::from_iter(facts.iter().map(Some));
         query::with_stack_for(self.bytes, || compile::carried_columns(&self.sections, &facts))
+    }
+
+    /// What it makes, or every diagnostic.
+    pub fn outline(&self, facts: &[InputFacts]) -> Result<Outline, Vec<Diagnostic>> {
+        let facts = Vec::from_iter(facts.iter().map(Some));
+        query::with_stack_for(self.bytes, || compile::outline(&self.sections, &facts))
     }
 
     /// The names of its carried tables and its steps.

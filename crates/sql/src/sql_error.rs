@@ -220,11 +220,13 @@ fn from_message(message: &str) -> SqlError {
 fn shorten(message: &str) -> String {
     const LONGEST: usize = 300;
     let message = as_written(message);
-    let line = message.trim().lines().next().unwrap_or_default();
+    let mut lines = message.trim().lines();
+    let (line, last) = (lines.next().unwrap_or_default(), lines.find_map(|it| it.strip_prefix("error:")));
+    let line = &format!("{line}{}", last.unwrap_or_default());
     static TREE: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(\w+\(\[?)*\w+( \{ \w+: .*)").expect("it is one"));
     let line = match TREE.captures(line).and_then(|found| Some((found.get(0)?.start(), found.get(2)?.start()))) {
         Some((start, end)) => &line[..line[start..end].find('(').map_or(end, |length| start + length)],
-        None => line,
+        None => line.as_str(),
     };
     let line = with_type_names(line).replace(". You might need to add explicit type casts", "");
     match line.char_indices().nth(LONGEST) {

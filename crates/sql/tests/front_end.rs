@@ -191,7 +191,7 @@ fn syntax_that_would_be_ignored_is_refused_by_name() {
         ("SELECT count(*) FROM claims GROUP BY ROLLUP (1)", "position in a grouping set"),
         ("SELECT id FROM claims WHERE CAST(region AS DATE) > 2020-01-31", "compared with a DATE"),
         ("SELECT id FROM claims WHERE CAST(region AS DATE) BETWEEN 20200101 AND 20201231", "compared with a DATE"),
-        ("SELECT amount * 1_000 FROM claims", "`1_000` is not a number"),
+        ("SELECT amount * 1k FROM claims", "`1k` is not a number"),
         ("SELECT id FROM claims WHERE id = 1 /*! OR id = 2 */", "`/*!`"),
         ("SELECT count(*) OVER (ORDER BY id RANGE '-1' PRECEDING) FROM claims", "negative"),
         ("SELECT count(*) OVER (ORDER BY to_timestamp(id) RANGE 2 PRECEDING) FROM claims", "cannot be measured"),

@@ -49,7 +49,7 @@ mod tuning;
 mod used_columns;
 
 pub use baton_protocol::edition::EDITION;
-pub use baton_sql::{InputPath, ONLY_STARTS, Question, type_name};
+pub use baton_sql::{InputPath, ONLY_STARTS, Outline, Question, type_name};
 
 pub use crate::{
     cache::Submissions,

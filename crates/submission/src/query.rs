@@ -1,4 +1,4 @@
-//! A query with its pinned inputs. It is checked and pinned as a workflow is, and never stored.
+//! A query with its pinned inputs. It is checked and pinned as a workflow is, and never stored. Nor is a workflow that is only checked.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use baton_protocol::{
     access::Sources,
     view::{Refusal, Submit},
 };
-use baton_sql::Question;
+use baton_sql::{Outline, Question};
 
 use crate::{
     Captor, Definition, Groups, Inheritance, Plans, Submission, Summary, Tuning, demand,
@@ -84,6 +84,31 @@ impl Submission {
             nonce: 0,
         };
         Ok((submission, summary, cleared.sources))
+    }
+}
+
+impl Plans {
+    /// Checks the request's workflow against the inputs as the workers see them, and pins nothing.
+    pub async fn outline(
+        &self,
+        inputs: &Arc<Inputs>,
+        table_bytes: u64,
+        request: &Submit,
+        mut captor: impl Captor,
+    ) -> Result<Outline, Refusal> {
+        let turn = Turn::brief(&request.owner, &request.id);
+        let needs = self.needs(turn, &request.workflow, &crate::sent_models::names(&request.models, None)).await?;
+        let params = needs.params(&request.params)?;
+        let (paths, root) = (needs.paths(&params)?, DataRoot { inputs, name: &request.data, turn });
+        let mut cleared = Cleared::by_names(captor.clearance(), &request.data, &paths)?;
+        paths.iter().filter(|it| it.spec.is_captured()).for_each(|input| captor.announce(&input.spec, None));
+        let (surveys, _) =
+            pinning::survey(root, (&paths, &request.models), |_| None, table_bytes, captor, &mut cleared).await?;
+        let (workflow, data) = (request.workflow.clone(), request.data.clone());
+        let define = move || Definition::new(&workflow, &data, params, &paths, surveys);
+        let (definition, _) = self.dry_runs.run(turn, define).await?;
+        self.check(turn, &definition, || ()).await?;
+        self.dry_runs.run(turn, move || crate::dry_run::outline(definition)).await
     }
 }
 

@@ -21,7 +21,7 @@ use baton_protocol::{
     view::{Diagnostic, EmptyTables, Refusal, Submit},
 };
 use baton_sandbox::Supervisor;
-use baton_sql::{InputFacts, InputPath, Workflow};
+use baton_sql::{InputFacts, InputPath, Outline, Workflow};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,7 +41,7 @@ pub fn check(
     settings: &Params,
     models: &SentModels,
     look_at: impl Fn(&InputSpec) -> Result<Snapshot, InputError>,
-) -> Result<Arc<Graph>, Refusal> {
+) -> Result<Definition, Refusal> {
     let needs = dry_run::needs(workflow.into(), sent_models::names(models, None), None)?;
     let params = needs.params(settings)?;
     let paths = needs.paths(&params)?;
@@ -50,7 +50,7 @@ pub fn check(
     let (mut definition, inputs) = Definition::new(workflow, data, params, &paths, surveys)?;
     let summary = pinning::prune_here(&paths, &mut definition, inputs)?;
     definition.drop_values(&summary);
-    definition.compile().map_err(Refusal::Diagnostics)
+    Ok(definition)
 }
 
 /// All that it takes to plan a run.
@@ -289,6 +289,11 @@ impl Definition {
     /// See [`Workflow::carried_columns`]. Only for a workflow that was accepted.
     pub fn carried_columns(&self) -> Result<Vec<Option<Vec<String>>>, Vec<Diagnostic>> {
         Ok(self.parse()?.carried_columns(&Vec::from_iter(self.inputs.iter().map(facts))))
+    }
+
+    /// What it makes. Only for a workflow that a dry run has compiled.
+    pub fn outline(&self) -> Result<Outline, Vec<Diagnostic>> {
+        self.parse()?.outline(&Vec::from_iter(self.inputs.iter().map(facts)))
     }
 
     /// Only for a workflow that a dry run has compiled.

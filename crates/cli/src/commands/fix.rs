@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_plan::Graph;
 use baton_protocol::view::{Diagnostic, Edit};
 use serde_json::json;
 
@@ -64,8 +63,8 @@ fn replace(path: &Path, old: &str, new: &str) -> Result<()> {
 }
 
 /// Prints where rules come from that cannot be read before the run.
-pub fn list_unseen_rules(source: &Source, graph: &Graph, format: Format) {
-    for (rule_set, rules) in baton_sql::unseen_rules(graph) {
+pub fn list_unseen_rules(source: &Source, unseen: &[(String, String)], format: Format) {
+    for (rule_set, rules) in unseen {
         let note = format!(
             "could not mend or check the rules of `{rule_set}` {rules}. A `/` of two integers in one fails the run: \
              write `//`, or CAST one side AS DOUBLE"

@@ -129,6 +129,6 @@ pub(crate) fn survey(root: &str, spec: &InputSpec, files: &mut Vec<File>) -> Res
         None if spec.is_model => model::survey(root, spec, files),
         None => open(root)?.survey(spec, files),
         Some(baton_types::Service::Iceberg(table)) => iceberg::survey_in_catalog(table, spec, files),
-        Some(_) => Err(InputError::path(&spec.path, "can be read only by a cluster; submit the workflow to one")),
+        Some(_) => Err(InputError::path(&spec.path, "can be read only by a cluster; name one with --cluster")),
     }
 }

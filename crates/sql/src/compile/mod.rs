@@ -7,6 +7,7 @@ mod answer;
 mod assemble;
 mod checks;
 mod column_names;
+mod outline;
 mod slashes;
 mod start_params;
 mod tables;
@@ -20,7 +21,10 @@ use baton_protocol::view::Diagnostic;
 use baton_types::in_plan;
 
 use self::access::Role;
-pub use self::{column_names::carried_columns, slashes::unseen_rules};
+pub use self::{
+    column_names::carried_columns,
+    outline::{Outline, TableOutline},
+};
 use crate::{
     InputFacts, Location,
     algebra::{Emitter, Rel, expr::stored},
@@ -37,16 +41,29 @@ pub fn compile(
     facts: &[Option<&InputFacts>],
     progress: &dyn Fn(&Location),
 ) -> Result<Graph, Vec<Diagnostic>> {
+    compile_to(sections, facts, progress, |_, graph| graph)
+}
+
+pub fn outline(sections: &Sections, facts: &[Option<&InputFacts>]) -> Result<Outline, Vec<Diagnostic>> {
+    compile_to(sections, facts, &|_| (), |compiler, graph| compiler.outline(&graph))
+}
+
+fn compile_to<T>(
+    sections: &Sections,
+    facts: &[Option<&InputFacts>],
+    progress: &dyn Fn(&Location),
+    result: fn(&Compiler, Graph) -> T,
+) -> Result<T, Vec<Diagnostic>> {
     let mut compiler = Compiler::new(sections, facts, progress);
     let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
     let nodes = std::mem::take(&mut compiler.nodes);
     compiler.refuse_slashes(graph.as_ref().map_or(&nodes, |graph| &graph.nodes));
     graph.iter().for_each(|graph| compiler.refuse_slashes_in_rules(graph));
     compiler.refuse_unused_models();
-    let mut diagnostics = compiler.diagnostics;
+    let mut diagnostics = std::mem::take(&mut compiler.diagnostics);
     diagnostics.sort_by_key(|diagnostic| (diagnostic.line, diagnostic.column));
     diagnostics.dedup();
-    graph.filter(|_| diagnostics.is_empty()).ok_or(diagnostics)
+    graph.filter(|_| diagnostics.is_empty()).map(|graph| result(&compiler, graph)).ok_or(diagnostics)
 }
 
 /// Tables go by their position in [`Sections::tables`].

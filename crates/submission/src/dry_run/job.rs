@@ -44,6 +44,7 @@ pub(super) enum Job {
     Needs(String, BTreeSet<String>, Option<Question>),
     Diagnostics(String, BTreeSet<String>, Params, Vec<Option<Snapshot>>),
     Check { definition: Definition, is_sandboxed: bool },
+    Outline(Definition),
     Predicates(NewPredicates),
     StateRows(Definition, usize, StateRows),
 }
@@ -132,6 +133,7 @@ impl Job {
                     .map(drop),
             ),
             Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
+            Self::Outline(definition) => reply(definition.outline()),
             Self::StateRows(definition, table, rows) => reply(state_rows(definition, table, &rows)),
             Self::Predicates(predicates) => {
                 predicates.compile();

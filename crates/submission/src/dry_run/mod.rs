@@ -80,6 +80,11 @@ pub(crate) fn check(definition: Definition, mut may_compile: impl FnMut()) -> Re
     })
 }
 
+/// What a workflow that has passed its [`check`] makes.
+pub(crate) fn outline(definition: Definition) -> Result<baton_sql::Outline, Refusal> {
+    run(&Job::Outline(definition), || ())
+}
+
 /// The rows that a user gives for the state table at this position, as that table will have them; or what is wrong with them.
 pub(crate) fn state_rows(
     definition: Definition,
