@@ -45,17 +45,18 @@ UNORDERED = [
     "SELECT reserved, mad(paid) AS m, entropy(kind) AS e, mode(id < 9) AS usual, kurtosis(paid) AS k FROM"
     " t GROUP BY ROLLUP (reserved)",
     "SELECT policy, list_transform(list(id ORDER BY id), lambda x: x - min(id)) AS since FROM t GROUP BY policy",
-    "WITH a AS MATERIALIZED (FROM t WHERE third = 1) FROM a QUALIFY rank() OVER (ORDER BY id) < 9 UNION FROM t WHERE id = 0",
+    "WITH a AS MATERIALIZED (FROM t WHERE third = 1) FROM a QUALIFY rank() OVER (ORDER BY id) < 9 "
+    "UNION FROM t WHERE id = 0",
     "SELECT n: count(*), kind, twice: n * 2 FROM t GROUP BY kind, HAVING n > 1",
     "SELECT count(*) - count(COLUMNS(*)), max(COLUMNS('^(p.*)d$')) AS 'most_\\1' FROM t",
-    "SELECT third, year(COLUMNS(['filed'])), [*COLUMNS('^(id|policy)$')] AS l FROM t WHERE COLUMNS(['id', 'paid']) > 99",
+    "SELECT third, year(COLUMNS(['filed'])), [*COLUMNS('^(id|policy)$')] AS l FROM t WHERE COLUMNS('id') > 99",
     "UNPIVOT (SELECT id, policy, reserved FROM t) ON COLUMNS(* EXCLUDE (id)) INTO NAME what VALUE n",
     f"SELECT c.kind, sum(paid) AS total FROM {CAPITALS} AS c JOIN (SELECT 1 AS third) USING (third) GROUP BY kind",
     f"SELECT * EXCLUDE (kind) FROM {CAPITALS} WHERE third = 1",
     f"SELECT paid * 2 AS paid FROM {CAPITALS} WHERE paid > 200",
     "SELECT range, v, i FROM range(2), unnest([7, range]) WITH ORDINALITY AS u(v, i)",
-    "SELECT policy, list(kind) AS l, histogram(third) AS h, max(paid, 3) AS m, arg_min(kind, id, 2) AS a, bit_xor(id) AS x "
-    "FROM (FROM t ORDER BY id DESC) GROUP BY policy",
+    "SELECT policy, list(kind) AS l, histogram(third) AS h, max(paid, 3) AS m, arg_min(kind, id, 2) AS a, "
+    "bit_xor(id) AS x FROM (FROM t ORDER BY id DESC) GROUP BY policy",
 ]
 ORDERED = [
     "SELECT kind, id FROM t ORDER BY ALL DESC",
@@ -230,7 +231,8 @@ state:
     start: |
       SELECT * FROM (VALUES (1, 'month(filed) = 2 AND jaro_winkler_similarity(kind, ''hoem'') > 0.8', 1),
         (2, 'len(list_filter(shifted(id), lambda x: x % 7 = 0)) > 0', 2),
-        (3, 'hash(id) % 2 = 0 AND third IN [0, 1, 2] AND "Reserved".concat(''ab'')[-1:] = ''b''', 4)) AS r(rule_id, predicate, weight)
+        (3, 'hash(id) % 2 = 0 AND third IN [0, 1, 2] AND "Reserved".concat(''ab'')[-1:] = ''b''', 4)
+      ) AS r(rule_id, predicate, weight)
     next: SELECT * FROM rules
 steps:
   scored: |

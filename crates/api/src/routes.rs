@@ -125,7 +125,7 @@ async fn check(
     body: Result<Json<Submit>, JsonRejection>,
 ) -> Answer<Json<impl serde::Serialize>> {
     let submit = body?.0;
-    Ok(Json(worker.check(Submit { owner: caller.name_or(submit.owner), ..submit }).await?))
+    Ok(Json(worker.outline(Submit { owner: caller.name_or(submit.owner), ..submit }).await?))
 }
 
 /// The answer to a request for a new run. Callers would take another's rows for the answer to their own workflow.

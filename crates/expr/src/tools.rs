@@ -88,7 +88,12 @@ impl Expr {
             ExprKind::Rules(_) => 5 * Self::CALL_EFFORT,
             _ => 1,
         };
-        own + self.children().into_iter().map(Expr::effort).sum::<usize>()
+        let mut effort = own;
+        self.any_child(|child| {
+            effort += child.effort();
+            false
+        });
+        effort
     }
 
     /// The operands of its outermost `AND`s, in the order in which they are evaluated.

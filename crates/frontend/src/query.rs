@@ -22,7 +22,7 @@ const PERMISSION_LASTS: Duration = Duration::from_secs(1);
 
 impl Worker {
     /// Finds the errors that submitting the `request` would find in its workflow and inputs.
-    pub async fn check(&self, request: Submit) -> Result<Outline, Refusal> {
+    pub async fn outline(&self, request: Submit) -> Result<Outline, Refusal> {
         request.validate()?;
         let parts = &self.parts;
         if !parts.registry.is_open() {

@@ -47,7 +47,16 @@ pub fn plan(graph: Arc<Graph>, sizing: Sizing) -> Plan {
 
 /// The same, for a run that may have been through a [`replan`].
 pub fn replanned(graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
+    finished(&Rewritten::new(&graph, sizing), graph, sizing, replan)
+}
+
+/// A [`plan`], and about the most memory that one of the workflow's operators needs, in all its shards together.
+pub fn plan_with_footprint(graph: Arc<Graph>, sizing: Sizing) -> (Plan, u64) {
     let rewritten = Rewritten::new(&graph, sizing);
+    (finished(&rewritten, graph, sizing, Replan::default()), rewritten.facts.footprint_bytes() as u64)
+}
+
+fn finished(rewritten: &Rewritten, graph: Arc<Graph>, sizing: Sizing, replan: Replan) -> Plan {
     let (facts, layout, _) = rewritten.laid_out(&replan);
     let mut plan = Plan { replan, ..cut::cut(graph, sizing, &facts, &layout) };
     rewritten.finish(&mut plan);
@@ -81,11 +90,6 @@ pub fn needed_ranges(graph: &Graph) -> Vec<Vec<Option<(i64, i64)>>> {
         true => usual_facts(graph).needed_ranges(),
         false => vec![Vec::new(); graph.inputs.len()],
     }
-}
-
-/// About the most memory that one of the workflow's operators needs, in all its shards together.
-pub fn footprint_bytes(graph: &Graph) -> u64 {
-    usual_facts(graph).footprint_bytes() as u64
 }
 
 fn usual_facts(graph: &Graph) -> analysis::Facts {

@@ -90,8 +90,8 @@ fn width(most: u64) -> usize {
 }
 
 /// Workflows whose loops read the same prepared tables with one size of worker group and one strategy do so with any.
-/// This strategy needs no search.
-pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
+/// This strategy needs no search. The same plan gives the workflow's footprint.
+pub(crate) fn prepared_tables(graph: Arc<Graph>) -> (Digest, u64) {
     let sizing = Sizing {
         workers: 2,
         shards: 2,
@@ -106,12 +106,12 @@ pub(crate) fn prepared_tables(graph: Arc<Graph>) -> Digest {
         strategy: Strategy::Shuffle,
         disabled_rules: 0,
     };
-    let plan = baton_optimizer::plan(graph, sizing);
+    let (plan, footprint_bytes) = baton_optimizer::plan_with_footprint(graph, sizing);
     let read = plan.tables_read_in_loop();
     let prepared =
         read.map(|id| &plan.tables[id]).filter(|table| table.scope == Scope::Once && table.role == Role::Rows);
     let mut fingerprints: Vec<_> = prepared.map(|table| table.fingerprint.to_le_bytes()).collect();
     fingerprints.sort_unstable();
     fingerprints.dedup();
-    Digest::of_parts(fingerprints)
+    (Digest::of_parts(fingerprints), footprint_bytes)
 }

@@ -121,7 +121,7 @@ pub struct Submission {
     pub rows: u64,
     /// What the run asks of the scheduler.
     pub demand: Demand,
-    /// See [`baton_optimizer::footprint_bytes`].
+    /// See [`baton_optimizer::plan_with_footprint`].
     pub footprint_bytes: u64,
     /// The state tables and the sinks, without rows.
     pub columns: EmptyTables,

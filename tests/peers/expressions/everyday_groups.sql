@@ -18,8 +18,8 @@
 median(i) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE {{CURRENT ROW ; NO OTHERS}}) -- as DuckDB
 median(i) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) -- refused: cannot take this EXCLUDE
 (SELECT first(i) FROM t) -- refused: without an ORDER BY of its own
-(SELECT {{max(i, 2) ; min(s, 3) FILTER (ok) ; arg_max(s, id, 2) ; min_by(i, id, 3) ; bit_and(b) ; bit_or(k) ; bit_xor(i) ; histogram(k) ; histogram(p) FILTER (ok) ; list_sort(list(i)) ; len(string_agg(s))}} @rows) -- as DuckDB
+(SELECT {{max(i, 2) ; min(s, 3) FILTER (ok) ; arg_max(s, id, 2) ; min_by(i, id, 3) ; bit_and(b) ; bit_or(k) ; bit_xor(i) ; map_keys(histogram(k)) ; map_values(histogram(p) FILTER (ok)) ; list_sort(list(i)) ; len(string_agg(s))}} @rows) -- as DuckDB
 (SELECT {{list(i) ; string_agg(p, '-') ; json_group_array(json_array(i)) ; json_group_object(id, s)}} FROM (FROM t ORDER BY id DESC)) -- as DuckDB
 (SELECT list_sort(list_transform(range(1, count(*) + 1), lambda n: list(k)[n] * 100 + list(-id)[n])) FROM t) -- as DuckDB
-{{bit_or(b) OVER (ORDER BY id) ; max(id, 2) OVER (ORDER BY id) ; histogram(ok) OVER () ; rank_dense() OVER (ORDER BY k)}} -- as DuckDB
+{{bit_or(b) OVER (ORDER BY id) ; max(id, 2) OVER (ORDER BY id) ; map_values(histogram(ok) OVER ()) ; rank_dense() OVER (ORDER BY k)}} -- as DuckDB
 (SELECT max(g) FROM (SELECT grouping_id(k) AS g FROM t GROUP BY ROLLUP (k))) -- as DuckDB

@@ -195,7 +195,7 @@ fn a_broadcast_of_most_of_a_prepared_table_is_priced_as_a_mask_if_the_receivers_
 
 #[test]
 fn an_aggregate_that_no_one_reads_needs_no_memory() {
-    let footprint = |text: &str| baton_optimizer::footprint_bytes(&compile(text, 10_000_000));
+    let footprint = |text: &str| baton_optimizer::plan_with_footprint(compile(text, 10_000_000), sizing(1)).1;
     let rings = example("rings");
     assert_eq!(footprint(&rings), footprint(&rings.replace(", max(amount_cents) AS top_cents", "")));
 }

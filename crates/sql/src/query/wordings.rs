@@ -186,14 +186,13 @@ impl Words {
     /// `SELECT name: value`.
     fn names_first(&mut self, select: usize) {
         let first = select + 1 + usize::from(self.is(select + 1, "distinct"));
-        let ends_list = |at| {
-            self.is(at, "from") && !self.is(at - 1, "distinct") || self.is_any(at, &AFTER_FROM) || self.is(at, "union")
+        let ends_list = |at: usize| {
+            let is_from = self.is(at, "from") && !self.is(at - 1, "distinct");
+            is_from || self.is(at, "select") || self.is_any(at, &AFTER_FROM) || self.is_any(at, &SET_OPERATORS)
         };
-        let mut ends = Vec::from_iter(self.level(first).filter(|&at| self.has(at, &Token::Comma) || ends_list(at)));
-        match ends.iter().position(|&at| ends_list(at)) {
-            Some(last) => ends.truncate(last + 1),
-            None => ends.push(self.end(first)),
-        }
+        let last = self.level(first).find(|&at| ends_list(at)).unwrap_or_else(|| self.end(first));
+        let commas = self.level(first).take_while(|&at| at < last).filter(|&at| self.has(at, &Token::Comma));
+        let ends = Vec::from_iter(commas.chain([last]));
         for (item, &end) in ends.iter().enumerate().rev() {
             let start = item.checked_sub(1).map_or(first, |before| ends[before] + 1);
             if start + 2 < end && self.has(start + 1, &Token::Colon) {

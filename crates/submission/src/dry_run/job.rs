@@ -91,7 +91,7 @@ pub struct Summary {
     pub rows: u64,
     /// The [affinity](Snapshot::affinity) of the input with the most rows.
     pub largest_input: Digest,
-    /// See [`baton_optimizer::footprint_bytes`].
+    /// See [`baton_optimizer::plan_with_footprint`].
     pub footprint_bytes: u64,
     /// See [`demand::work`].
     pub work: baton_protocol::admission::Work,
@@ -198,16 +198,10 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));
-        let footprint_bytes = || baton_optimizer::footprint_bytes(&graph);
-        let prepared_tables = || demand::prepared_tables(graph.clone());
-        let measured = match is_sandboxed {
-            true => side_by_side(footprint_bytes, prepared_tables),
-            false => (footprint_bytes(), prepared_tables()),
-        };
-        (graph, measured)
+        (graph.clone(), demand::prepared_tables(graph))
     };
     // Without a sandbox, as in the simulator, there are no threads, and a further plan would protect nothing.
-    let (graph, (footprint_bytes, prepared_tables)) =
+    let (graph, (prepared_tables, footprint_bytes)) =
         if is_sandboxed { side_by_side(measure, || try_later_plan(&graph)).0 } else { measure() };
     let summary = Summary::of(&workflow, &graph, footprint_bytes, prepared_tables);
     for ((input, pinned), unread) in workflow.inputs().iter().zip(&definition.inputs).zip(&summary.unread_columns) {
