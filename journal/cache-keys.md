@@ -77,6 +77,7 @@ way is taken, and not the rows.
 | graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow, query, parameters and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the inputs' fingerprints, which are added when it is planned | exact |
 | a workflow's input paths, and the result of its dry run (the same file) | the process | digest of its text and of the names of the models that are sent with it; the same key as its graph | exact |
 | submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
+| decoded footers (`connectors/src/format/parquet/footer.rs`) | the process | the path, the offset and all the bytes of the footer, which are read and checked each time; whether statistics are kept | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |
 | equal expressions (`columns/src/eval/dag.rs`, `optimizer/src/rewrite/hoist.rs`) | a plan | the whole expression with its type; floats compare by their bits | exact |
 | join indexes (`operators/src/part.rs`) | the table's part | the key's expressions, none of which depends on the version, and the kernels | exact |

@@ -127,7 +127,7 @@ def test_lists_without_an_order_have_one_answer_and_stay_aligned(cluster, other_
     query = "SELECT list(paid) AS a, list(id) AS b, string_agg(third, '') AS c FROM t"
     want = "SELECT list(paid ORDER BY paid, id), list(id ORDER BY paid, id), string_agg(third, '' ORDER BY paid, id)"
     for each in cluster, *other_ways.values():
-        assert rows(answer(each, data, query)) == [list(duckdb.sql(f"{want} FROM ({TABLE})").fetchone())]
+        assert rows(answer(each, data, query)) == [list(duckdb.sql(f"{want} FROM ({TABLE})").fetchall()[0])]
 
 
 def test_older_wordings_of_lambdas_and_paths(cluster, data):

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use ::parquet::file::metadata::ParquetStatisticsPolicy;
 use baton_types::{Bounds, ColumnBounds, Filter, Pruned};
 
 use crate::{
@@ -175,7 +174,7 @@ impl Pruning<'_> {
     }
 
     fn judge(&self, opener: &Opener, file: &File) -> Result<(Selection, Vec<ColumnBounds>)> {
-        let footer = Footer::read_keeping(&*opener.open(file)?, ParquetStatisticsPolicy::KeepAll)?;
+        let footer = Footer::read_with_statistics(&*opener.open(file)?)?;
         let (groups, schema, partition) =
             (footer.metadata.row_groups(), self.snapshot.schema(), self.of_partition(file));
         let mut known = vec![partition.clone(); groups.len()];

@@ -384,15 +384,15 @@ pub(crate) mod as_flatbuffer {
         datatypes::SchemaRef,
         ipc::{reader::StreamReader, writer::StreamWriter},
     };
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
 
     pub fn serialize<S: Serializer>(schema: &SchemaRef, serializer: S) -> Result<S::Ok, S::Error> {
         let encoded = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
-        encoded.map_err(ser::Error::custom)?.serialize(serializer)
+        serializer.serialize_bytes(&encoded.map_err(ser::Error::custom)?)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SchemaRef, D::Error> {
-        let encoded = Vec::<u8>::deserialize(deserializer)?;
+        let encoded = Vec::from(bytes::Bytes::deserialize(deserializer)?);
         // Arrow panics on some schemas that are well formed but make no sense.
         let decoded =
             std::panic::catch_unwind(|| StreamReader::try_new(&encoded[..], None).map(|reader| reader.schema()));

@@ -34,12 +34,14 @@ fn of_pairs<T: ArrowPrimitiveType>(
 /// A third argument is the least similarity that is not given as 0.
 fn similarities(arguments: &Arguments, rewards_prefix: bool) -> Result<ArrayRef> {
     let (ones, others, mut jaro) = (arguments[0].texts(), arguments[1].texts(), Jaro::default());
+    let mut codes = Codes::default();
     let cutoffs = arguments.all.get(2).map(|it| it.values::<Float64Type>());
     arguments.values::<Float64Type>(|row| {
         let (one, other) = (known!(ones(row)), known!(others(row)));
-        let is_ascii = one.is_ascii() && other.is_ascii();
-        let mut similarity =
-            if is_ascii { jaro.of(one.as_bytes(), other.as_bytes()) } else { strsim::jaro(one, other) };
+        let mut similarity = match codes.of(one, other) {
+            Some([one, other]) => jaro.of(one, other),
+            None => strsim::jaro(one, other),
+        };
         if rewards_prefix && similarity > 0.7 {
             let prefix = one.chars().zip(other.chars()).take(4).take_while(|(a, b)| a == b).count();
             similarity += prefix as f64 * 0.1 * (1.0 - similarity);
@@ -48,11 +50,41 @@ fn similarities(arguments: &Arguments, rewards_prefix: bool) -> Result<ArrayRef>
     })
 }
 
-/// For ASCII. `strsim` allocates for each pair, and takes a step for each pair of letters. Here a word holds 64 places.
+/// A byte for each character of a pair of texts.
+#[derive(Default)]
+struct Codes {
+    /// Those beyond ASCII.
+    letters: Vec<char>,
+    bytes: Vec<u8>,
+}
+
+impl Codes {
+    /// `None` if they have too many different ones.
+    fn of<'a>(&'a mut self, one: &'a str, other: &'a str) -> Option<[&'a [u8]; 2]> {
+        if one.is_ascii() && other.is_ascii() {
+            return Some([one.as_bytes(), other.as_bytes()]);
+        }
+        self.letters.clear();
+        self.bytes.clear();
+        for letter in one.chars().chain(other.chars()) {
+            let beyond = || {
+                self.letters.iter().position(|known| *known == letter).unwrap_or_else(|| {
+                    self.letters.push(letter);
+                    self.letters.len() - 1
+                })
+            };
+            let code = (!letter.is_ascii()).then(beyond).map_or(letter as usize, |place| 128 + place);
+            self.bytes.push(code.try_into().ok()?);
+        }
+        Some(self.bytes.split_at(one.chars().count()).into())
+    }
+}
+
+/// For bytes. `strsim` allocates for each pair, and takes a step for each pair of letters. Here a word holds 64 places.
 #[derive(Default)]
 struct Jaro {
     /// For each 64 places of the second text: those at which it has each byte. All zero between pairs.
-    places: Vec<[u64; 128]>,
+    places: Vec<[u64; 256]>,
     /// The places of the second text that are matched.
     taken: Vec<u64>,
     /// The bytes of the first that are.
@@ -62,7 +94,7 @@ struct Jaro {
 impl Jaro {
     fn of(&mut self, one: &[u8], other: &[u8]) -> f64 {
         let (words, reach) = (other.len().div_ceil(64), (one.len().max(other.len()) / 2).saturating_sub(1));
-        self.places.resize(words.max(self.places.len()), [0; 128]);
+        self.places.resize(words.max(self.places.len()), [0; 256]);
         self.taken.clear();
         self.taken.resize(words, 0);
         self.matched.clear();

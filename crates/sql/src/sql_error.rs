@@ -123,6 +123,9 @@ pub(crate) fn misspelt_function<'a>(wrong: &str, names: &[&'a str]) -> Option<&'
     let letters = |name: &str| Vec::from_iter(name.bytes().filter(|it| *it != b'_'));
     let is_slip = |name: &&str| {
         let is_alike = strsim::osa_distance(wrong, name) == 1 && wrong.len().max(name.len()) > 3;
+        // As in `epoch_ms` and `epoch_ns`.
+        let is_other_word = |(a, b): (&str, &str)| a.len() <= 3 && strsim::hamming(a, b) == Ok(1);
+        let is_alike = is_alike && !wrong.split('_').zip(name.split('_')).any(is_other_word);
         let has_digit = |name: &str| name.contains(|it: char| it.is_ascii_digit());
         letters(wrong) == letters(name)
             || is_alike && wrong.get(..1) == name.get(..1) && !has_digit(wrong) && !has_digit(name)

@@ -25,3 +25,4 @@ regexp_extract(s, '([A-Z])([0-9]+)', ['letter', 'number']).number -- as DuckDB
 {{CAST(to_json(l) AS INT[]) ; CAST(to_json(words) AS VARCHAR[]) ; CAST('[1, 2]' AS INT[]) ; CAST(to_json(CAST(i AS VARCHAR)) AS BIGINT) ; TRY_CAST(s AS INT[]) ; from_json(to_json([x, 2.6]), '["BIGINT"]') ; json_transform(json_object('a', l), '{"a": ["DOUBLE"], "b": "INT"}').a}} -- as DuckDB
 from_json(s, p) -- refused: takes a text and its structure
 s COLLATE NOCASE -- refused: COLLATE is not supported; compare `lower
+{{(@json -> 'a' -> 'b') ->> 1 ; (@json -> '$.a') -> 'b' ; (@json -> 1) ->> 'a' ; (@json -> 'a') ->> '$.b[#-2]' ; (@json -> 'x') ->> '$[*]'}} -- as DuckDB

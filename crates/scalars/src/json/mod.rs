@@ -1,7 +1,8 @@
-//! JSON, which is kept as text. A document is read where it lies, one level of the path at a time, and no tree is built.
+//! JSON, which is kept as text. A document is read where it lies, in one pass, and no tree is built.
 
 mod parts;
 mod path;
+mod scanner;
 mod write;
 
 use arrow::{
@@ -10,7 +11,7 @@ use arrow::{
 };
 use datafusion_common::Result;
 pub use parts::{JSON_PARTS, TRY_JSON_PARTS, type_of_structure};
-pub use path::has_wildcard;
+pub use path::{has_wildcard, joined_path};
 use serde::de::IgnoredAny;
 
 use self::{

@@ -1,16 +1,9 @@
 //! Paths into a document: `$.a.b[0]`, `/a/b/0`, one key, or one index.
 
-use std::{borrow::Cow, fmt};
-
-use serde::{
-    Deserialize, Deserializer,
-    de::{IgnoredAny, MapAccess, SeqAccess, Visitor},
-};
-use serde_json::value::RawValue;
-
+use super::scanner::{Scanner, scan};
 use crate::arguments::shown;
 
-/// Each step reads the value that it is taken in, so this bounds the passes over a document.
+/// A step that counts from the end reads its value twice, so this bounds the passes over a document.
 const MOST_STEPS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,6 +24,19 @@ enum Step {
 }
 
 pub(super) struct Path(Vec<Step>);
+
+/// One path for two that are taken in turn, if they are short and plain. A number is an index.
+pub fn joined_path(paths: [Result<&str, u32>; 2]) -> Option<String> {
+    let part = |path| match path {
+        Err(index) => Some(format!("[{index}]")),
+        Ok("") => None,
+        Ok(path) if let Some(rest) = str::strip_prefix(path, '$') => {
+            Path::new(Key::Written(path), false).ok().map(|_| rest.to_owned())
+        }
+        Ok(key) => (!key.starts_with('/') && !key.contains('"')).then(|| format!(".\"{key}\"")),
+    };
+    Some(format!("${}{}", part(paths[0])?, part(paths[1])?)).filter(|it| it.len() <= 2 * MOST_STEPS)
+}
 
 /// Whether a path finds a list of values.
 pub fn has_wildcard(path: &str) -> bool {
@@ -67,35 +73,27 @@ impl Path {
 
     /// It fails if any part of the document is malformed.
     pub fn find<'a>(&self, document: &'a str, found: &mut Vec<&'a str>) -> serde_json::Result<()> {
-        let document = document.trim_matches([' ', '\t', '\n', '\r']);
-        if self.0.is_empty() || !document.starts_with(['{', '[']) {
-            serde_json::from_str::<IgnoredAny>(document)?;
-        }
-        found.push(document);
-        for step in &self.0 {
-            let parents = found.len();
-            for parent in 0..parents {
-                let (before, mut place) = (found.len(), 0);
-                children(found[parent], |own, child| {
-                    let is_wanted = match (step, own) {
-                        (Step::Child { key, .. }, Some(own)) => key.as_deref() == Some(own) && found.len() == before,
-                        (Step::Child { index, .. }, None) => index.is_some_and(|index| index < 0 || index == place),
-                        (Step::EveryValue, _) => own.is_some(),
-                        (Step::EveryItem, _) => own.is_none(),
-                    };
-                    found.extend(is_wanted.then_some(child));
-                    place += 1;
-                })?;
-                if let Step::Child { index: Some(index @ ..0), .. } = *step {
-                    let item = found[before..].iter().nth_back((-1 - index) as usize).copied();
-                    found.truncate(before);
-                    found.extend(item);
-                }
-            }
-            found.drain(..parents);
-        }
-        Ok(())
+        scan(document, |scanner| follow(scanner, &self.0, found))
     }
+}
+
+fn follow<'a>(scanner: &mut Scanner<'a>, steps: &[Step], found: &mut Vec<&'a str>) -> Option<()> {
+    let Some((step, rest)) = steps.split_first() else { return scanner.value().map(|value| found.push(value)) };
+    let mut place = 0;
+    if let Step::Child { index: Some(..0), .. } = step {
+        scanner.clone().children(|item, _| item.value().map(|_| place -= 1))?;
+    }
+    let mut is_first = true;
+    scanner.children(|child, own| {
+        let is_wanted = match (step, own) {
+            (Step::Child { key, .. }, Some(own)) => key.as_deref() == Some(own) && std::mem::take(&mut is_first),
+            (Step::Child { index, .. }, None) => *index == Some(place),
+            (Step::EveryValue, _) => own.is_some(),
+            (Step::EveryItem, _) => own.is_none(),
+        };
+        place += 1;
+        if is_wanted { follow(child, rest, found) } else { child.value().map(drop) }
+    })
 }
 
 fn steps(mut rest: &str) -> Option<Vec<Step>> {
@@ -122,38 +120,9 @@ fn steps(mut rest: &str) -> Option<Vec<Step>> {
 }
 
 /// Gives `each` the keys and values of an object, or the items of an array. Other values have no children.
-pub(super) fn children<'a>(value: &'a str, each: impl FnMut(Option<&str>, &'a str)) -> serde_json::Result<()> {
-    if !value.starts_with(['{', '[']) {
+pub(super) fn children<'a>(value: &'a str, mut each: impl FnMut(Option<&str>, &'a str)) -> serde_json::Result<()> {
+    if value.is_empty() {
         return Ok(());
     }
-    let mut reader = serde_json::Deserializer::from_str(value);
-    reader.deserialize_any(Children(each))?;
-    reader.end()
-}
-
-struct Children<F>(F);
-
-#[derive(Deserialize)]
-struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
-
-impl<'a, F: FnMut(Option<&str>, &'a str)> Visitor<'a> for Children<F> {
-    type Value = ();
-
-    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str("an object or an array")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(mut self, mut entries: A) -> Result<(), A::Error> {
-        while let Some((Name(key), value)) = entries.next_entry::<_, &RawValue>()? {
-            self.0(Some(&key), value.get());
-        }
-        Ok(())
-    }
-
-    fn visit_seq<A: SeqAccess<'a>>(mut self, mut items: A) -> Result<(), A::Error> {
-        while let Some(item) = items.next_element::<&RawValue>()? {
-            self.0(None, item.get());
-        }
-        Ok(())
-    }
+    scan(value, |scanner| scanner.children(|child, key| child.value().map(|child| each(key, child))))
 }

@@ -128,6 +128,7 @@ array_filter, filter = list_filter
 array_reduce, reduce = list_reduce
 list_aggr, array_aggregate, array_aggr, aggregate = list_aggregate
 list_min = array_min
+array_zip = list_zip
 list_first(l) = l[1]
 list_last(l) = l[-1]
 list_count(l) = length(array_compact(l))

@@ -80,6 +80,7 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
         _ => {}
     }
     let ast::Expr::Function(function) = expr else { return };
+    join_paths(function);
     let (name, second) = (folded_path(&function.name), values_of(function).and_then(|it| it.get(1).copied()));
     let suffix = match &*name {
         "json_extract" | "json_extract_string" if second.and_then(text_of).is_some_and(baton_scalars::has_wildcard) => {
@@ -113,6 +114,25 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
         _ => return,
     };
     function.name = vec![Ident::with_span(function.name.span(), format!("{name}_{suffix}"))].into();
+}
+
+/// `document -> 'a' ->> 'b'` reads the document once.
+fn join_paths(outer: &mut ast::Function) -> Option<()> {
+    fn parts<'a>(call: &'a ast::Function, names: &[&str]) -> Option<(&'a ast::Expr, Result<&'a str, u32>)> {
+        let [document, path] = values_of(call).filter(|_| names.contains(&&*folded_path(&call.name)))?[..] else {
+            return None;
+        };
+        let ast::Expr::Value(written) = bare(path) else { return None };
+        Some((document, text_of(path).map(Ok).or_else(|| written.to_string().parse().ok().map(Err))?))
+    }
+    let (inner, second) = parts(outer, &["json_extract", "json_extract_string"])?;
+    let ast::Expr::Function(inner) = bare(inner) else { return None };
+    let (document, first) = parts(inner, &["json_extract"])?;
+    let path = ast::Expr::value(ast::Value::SingleQuotedString(baton_scalars::joined_path([first, second])?));
+    let arguments = vec![argument(document.clone()), argument(path)];
+    let ast::FunctionArguments::List(list) = &mut outer.args else { return None };
+    list.args = arguments;
+    Some(())
 }
 
 fn is_text(data_type: &ast::DataType) -> bool {

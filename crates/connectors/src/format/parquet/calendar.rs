@@ -27,6 +27,7 @@ const JULIAN_START: i64 = -719_470;
 const FIRST_SECOND_OF_1900: i64 = -25_567 * DAY_SECONDS;
 
 /// Which of a file's values are in the old calendar.
+#[derive(Clone)]
 pub(super) struct LegacyCalendar {
     dates: bool,
     timestamps: bool,

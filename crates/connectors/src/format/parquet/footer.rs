@@ -1,10 +1,11 @@
 //! A Parquet file's footer: its columns and row groups.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use arrow::datatypes::Schema;
 use baton_digest::Digest;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use parquet::file::metadata::{
     ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
     RowGroupMetaData,
@@ -21,8 +22,17 @@ use crate::{InputError, error::Result, format::guarded, source::Wanted, store::O
 /// Decoded, a footer takes up to twenty times as much.
 const MAX_FOOTER_BYTES: u64 = 32 << 20;
 
+/// Each piece of a file needs its footer, and a submission needs it five times. So the latest are kept, decoded, up to this much
+/// of their encodings.
+const KEPT_BYTES: usize = 512 << 10;
+const KEPT_FOOTERS: usize = 16;
+
+/// The latest first. Each says whether it has all its statistics.
+static KEPT: Mutex<VecDeque<(String, bool, Footer)>> = Mutex::new(VecDeque::new());
+
+#[derive(Clone)]
 pub(crate) struct Footer {
-    pub metadata: ParquetMetaData,
+    pub metadata: Arc<ParquetMetaData>,
     /// With a plan's types.
     pub schema: Schema,
     /// With the types that the Parquet library is asked for.
@@ -40,35 +50,59 @@ pub(crate) struct Footer {
 
 impl Footer {
     pub fn read(file: &OpenFile) -> Result<Self> {
-        Self::read_keeping(file, ParquetStatisticsPolicy::SkipAll)
+        Self::read_keeping(file, false)
+    }
+
+    pub fn read_with_statistics(file: &OpenFile) -> Result<Self> {
+        Self::read_keeping(file, true)
     }
 
     /// With its statistics, if some of the `wanted` values are compared with them.
     pub fn read_for(file: &OpenFile, wanted: &Wanted) -> Result<Self> {
-        if wanted.pruned_by.is_empty() {
-            Self::read(file)
-        } else {
-            Self::read_keeping(file, ParquetStatisticsPolicy::KeepAll)
-        }
+        Self::read_keeping(file, !wanted.pruned_by.is_empty())
     }
 
-    pub fn read_keeping(file: &OpenFile, statistics: ParquetStatisticsPolicy) -> Result<Self> {
+    /// Its bytes are always read. Only their decoding may be spared.
+    fn read_keeping(file: &OpenFile, has_statistics: bool) -> Result<Self> {
         let damaged = |cause: &dyn std::fmt::Display| InputError::damaged(&file.path, cause);
         let Some(&[a, b, c, d, b'P', b'A', b'R', b'1']) = file.tail.last_chunk() else {
             return Err(damaged(&"it does not end as a Parquet file does; it may be cut short, or encrypted"));
         };
         let length = u64::from(u32::from_le_bytes([a, b, c, d]));
-        let unfit =
-            |cause: &dyn std::fmt::Display| InputError::unsupported(&file.path, format!("cannot be read: {cause}"));
         if length > MAX_FOOTER_BYTES && length < file.bytes {
             let most = MAX_FOOTER_BYTES >> 20;
-            return Err(unfit(&format!("its footer is over {most} MiB; write it with fewer row groups")));
+            return Err(unfit(file, format!("its footer is over {most} MiB; write it with fewer row groups")));
         }
         let start = (file.bytes - 8).wrapping_sub(length);
         let encoded = file.read(start, length)?;
+        let is_own = |(path, its_statistics, footer): &&(String, bool, Self)| {
+            (path, *its_statistics, footer.start, &footer.encoded) == (&file.path, has_statistics, start, &encoded)
+        };
+        if let Some((.., footer)) = KEPT.lock().iter().find(is_own) {
+            return Ok(footer.clone());
+        } else if encoded.len() > KEPT_BYTES {
+            return Self::decode(file, start, encoded, has_statistics);
+        }
+        // A slice would hold on to all that was read with it.
+        let footer = Self::decode(file, start, Bytes::copy_from_slice(&encoded), has_statistics)?;
+        let (mut kept, mut bytes) = (KEPT.lock(), 0);
+        kept.push_front((file.path.clone(), has_statistics, footer.clone()));
+        let fitting = kept.iter().take(KEPT_FOOTERS).take_while(|(.., footer)| {
+            bytes += footer.encoded.len();
+            bytes <= KEPT_BYTES
+        });
+        let fitting = fitting.count();
+        let _freed_after_the_lock = kept.split_off(fitting);
+        drop(kept);
+        Ok(footer)
+    }
+
+    fn decode(file: &OpenFile, start: u64, encoded: Bytes, has_statistics: bool) -> Result<Self> {
+        let damaged = |cause: &dyn std::fmt::Display| InputError::damaged(&file.path, cause);
         check_schema(&encoded)
-            .map_err(|cause| if cause == Unfit::Garbled { damaged(&cause) } else { unfit(&cause) })?;
-        let keeps_none = matches!(statistics, ParquetStatisticsPolicy::SkipAll);
+            .map_err(|cause| if cause == Unfit::Garbled { damaged(&cause) } else { unfit(file, cause) })?;
+        let statistics =
+            if has_statistics { ParquetStatisticsPolicy::KeepAll } else { ParquetStatisticsPolicy::SkipAll };
         let options = ParquetMetaDataOptions::new()
             .with_column_stats_policy(statistics)
             .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
@@ -88,7 +122,7 @@ impl Footer {
             let rewritten = types::without_lossy_types(declared.file_metadata());
             let rewritten = rewritten.map_err(|error| damaged(&error))?;
             let counted = nesting::columns_needing_statistics(declared.file_metadata());
-            let needs_more = keeps_none && !counted.is_empty();
+            let needs_more = !has_statistics && !counted.is_empty();
             let options = match needs_more {
                 true => options.with_column_stats_policy(ParquetStatisticsPolicy::skip_except(&counted)),
                 false => options,
@@ -117,7 +151,7 @@ impl Footer {
                 schema,
                 decoded,
                 unsupported,
-                metadata,
+                metadata: metadata.into(),
                 start,
                 encoded: encoded.clone(),
             })
@@ -139,6 +173,10 @@ impl Footer {
         let largest = self.metadata.row_groups().iter().map(|group| group.num_rows() as u64).max().unwrap_or(0).max(1);
         ((self.rows + largest / 2) / largest).max(1)
     }
+}
+
+fn unfit(file: &OpenFile, cause: impl std::fmt::Display) -> InputError {
+    InputError::unsupported(&file.path, format!("cannot be read: {cause}"))
 }
 
 /// Whether the row groups can be believed against the footer's total, which some writers leave at zero or copy from

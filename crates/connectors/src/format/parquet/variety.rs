@@ -7,10 +7,7 @@ use std::{
 };
 
 use baton_types::{ColumnBounds, Value};
-use parquet::file::{
-    metadata::{ColumnChunkMetaData, ParquetStatisticsPolicy},
-    statistics::Statistics,
-};
+use parquet::file::{metadata::ColumnChunkMetaData, statistics::Statistics};
 
 use super::footer::Footer;
 use crate::{File, InputSpec, Snapshot, format::Opener, source::Survey};
@@ -59,7 +56,7 @@ pub(crate) fn guess_from_ends(snapshot: &mut Snapshot, spec: &InputSpec, opener:
 
 fn footers_of_ends(opener: &Opener, files: &[File]) -> Vec<Footer> {
     let ends = Vec::from_iter(files.iter().take(1).chain(files.iter().skip(1).next_back()));
-    let read = |file: &&File| Footer::read_keeping(&*opener.open_to_guess(file)?, ParquetStatisticsPolicy::KeepAll);
+    let read = |file: &&File| Footer::read_with_statistics(&*opener.open_to_guess(file)?);
     opener.map(&ends, ends.len().max(1), read).into_iter().flatten().collect()
 }
 

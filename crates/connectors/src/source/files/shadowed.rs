@@ -11,7 +11,6 @@ use arrow::{
     datatypes::{DataType, Field, Schema},
 };
 use baton_types::{Bounds, DeclaredColumn, Value};
-use parquet::file::metadata::ParquetStatisticsPolicy;
 
 use super::names;
 use crate::{
@@ -90,7 +89,7 @@ impl Folder<'_> {
     fn differs(&self, open: &Arc<OpenFile>) -> Result<bool> {
         let mut stored = DataType::Utf8;
         if let Layout::RowGroups { .. } = self.file.layout {
-            let footer = Footer::read_keeping(open, ParquetStatisticsPolicy::KeepAll)?;
+            let footer = Footer::read_with_statistics(open)?;
             let Some((position, field)) = footer.schema.column_with_name(self.column) else {
                 return Err(InputError::columns(&open.path, format!("it lacks `{}`", self.column)));
             };

@@ -8,6 +8,7 @@ mod narrow;
 mod pages;
 pub(super) mod runs;
 mod spread;
+mod unpack;
 mod views;
 
 use arrow::{

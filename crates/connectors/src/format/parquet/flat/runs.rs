@@ -4,7 +4,10 @@ use std::{cmp::Ordering, ops::Range};
 
 use bytes::{Buf, Bytes};
 
-use super::vectorised;
+use super::{
+    unpack::{PADDING, unpack},
+    vectorised,
+};
 
 /// Bit-packed values come in groups of eight. So many groups are unpacked at a time.
 const GROUPS: usize = 64;
@@ -75,42 +78,41 @@ impl Runs {
     }
 
     /// Adds the `entries` whose positions are the next so many values. Gives `None` if one is not there, or missing.
-    pub fn look_up<T: Copy + Default>(&mut self, entries: &[T], count: usize, values: &mut Vec<T>) -> Option<()> {
-        #[cold]
-        fn miss<T: Default>(are_there: &mut bool) -> T {
-            *are_there = false;
-            T::default()
-        }
-        let (end, mut are_there) = (values.len() + count, true);
-        let mut entry = |at: u32| entries.get(at as usize).copied().unwrap_or_else(|| miss(&mut are_there));
+    pub fn look_up<T: Copy>(&mut self, entries: &[T], count: usize, values: &mut Vec<T>) -> Option<()> {
+        let end = values.len() + count;
         vectorised(
             #[inline(always)]
             || {
                 while values.len() < end {
                     self.short_runs(end - values.len(), |position, count| {
-                        let (piece, end) = ([entry(position); PIECE], values.len() + count);
+                        let (piece, end) = ([*entries.get(position as usize)?; PIECE], values.len() + count);
                         while values.len() < end {
                             values.extend_from_slice(&piece);
                         }
                         values.truncate(end);
-                    });
+                        Some(())
+                    })?;
                     match self.next(end - values.len())? {
-                        Run::Repeated(position, count) => values.resize(values.len() + count, entry(position)),
-                        Run::Values(positions) => values.extend(positions.iter().map(|&position| entry(position))),
+                        Run::Repeated(at, count) => values.resize(values.len() + count, *entries.get(at as usize)?),
+                        Run::Values(positions) => {
+                            let last = positions.iter().fold(0, |last, &position| position.max(last));
+                            entries.get(last as usize)?;
+                            // SAFETY: even the greatest is in range. A test for each took as long as all the rest.
+                            values.extend(positions.iter().map(|&at| unsafe { *entries.get_unchecked(at as usize) }));
+                        }
                     }
                 }
                 Some(())
             },
-        )?;
-        are_there.then_some(())
+        )
     }
 
     /// Gives `each` the value and the length of the short repeated runs that come next, and stops well before `most` values.
     /// The keys of a table of details repeat a dozen times, so a header is read as often as a word of packed values.
     #[inline(always)]
-    fn short_runs(&mut self, mut most: usize, mut each: impl FnMut(u32, usize)) {
+    fn short_runs(&mut self, mut most: usize, mut each: impl FnMut(u32, usize) -> Option<()>) -> Option<()> {
         if !self.is_between_runs() {
-            return;
+            return Some(());
         }
         let (value_bytes, mut rest) = (self.width.div_ceil(8), &self.bytes[..]);
         let mask = (1_u64 << (8 * value_bytes)) - 1;
@@ -118,10 +120,11 @@ impl Runs {
             && let Some(word) = rest.first_chunk().map(|&bytes| u64::from_le_bytes(bytes))
             && let (0, count @ 1..) = (word & 0x81, usize::from(word as u8 >> 1))
         {
-            each((word >> 8 & mask) as u32, count);
+            each((word >> 8 & mask) as u32, count)?;
             (most, rest) = (most - count, &rest[1 + value_bytes..]);
         }
         self.bytes.advance(self.bytes.len() - rest.len());
+        Some(())
     }
 
     fn is_between_runs(&self) -> bool {
@@ -178,12 +181,10 @@ impl Runs {
     fn count_all(&mut self, highest: u32, levels: usize) -> Option<usize> {
         let (mut left, mut below) = (levels, 0);
         while left > 0 {
-            let mut greatest = 0;
             self.short_runs(left, |level, count| {
-                (left, below, greatest) =
-                    (left - count, below + count * usize::from(level < highest), greatest.max(level));
-            });
-            (greatest <= highest).then_some(())?;
+                (left, below) = (left - count, below + count * usize::from(level < highest));
+                (level <= highest).then_some(())
+            })?;
             if let Some((count, lower)) = self.count_packed(highest, left) {
                 (left, below) = (left - count, below + lower);
                 continue;
@@ -258,33 +259,13 @@ impl Runs {
         let present = (8 * self.bytes.len()).checked_div(self.width).unwrap_or(usize::MAX);
         let count = self.packed.min(8 * GROUPS).min(present);
         let groups = &mut self.unpacked[..count.div_ceil(8)];
-        // A word is loaded at each value, so the page's last values need zeros after them.
         let length = groups.len() * self.width;
-        let padded = (self.bytes.len() < length + 8).then(|| [&self.bytes[..], &[0; 40]].concat());
-        let from = padded.as_deref().unwrap_or(&self.bytes);
-        macro_rules! by_width {
-            ($($width:literal)*) => {
-                match self.width {
-                    $($width => unpack::<$width>(from, groups),)*
-                    _ => unreachable!("the width has been checked"),
-                }
-            };
-        }
-        by_width!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
+        let padded = (self.bytes.len() < length + PADDING).then(|| [&self.bytes[..], &[0; 32 + PADDING]].concat());
+        unpack(padded.as_deref().unwrap_or(&self.bytes), self.width, groups);
         self.is_cut_short |= self.bytes.len() < length;
         self.bytes.advance(length.min(self.bytes.len()));
         (self.packed, self.unread) = (self.packed - count, 0..count);
         (count > 0).then_some(())
-    }
-}
-
-fn unpack<const WIDTH: usize>(from: &[u8], groups: &mut [[u32; 8]]) {
-    for (number, group) in groups.iter_mut().enumerate() {
-        let bytes = &from[number * WIDTH..][..WIDTH + 8];
-        for (position, value) in group.iter_mut().enumerate() {
-            let word = u64::from_le_bytes(*bytes[position * WIDTH / 8..].first_chunk().expect("there is padding"));
-            *value = (word >> (position * WIDTH % 8) & ((1 << WIDTH) - 1)) as u32;
-        }
     }
 }
 
