@@ -90,6 +90,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [captured-inputs](captured-inputs.md): A table of PostgreSQL or of another run becomes one Parquet file that the run keeps.
 - [who-lists](who-lists.md): Most reference machines confirm a plain folder, and one that is down counts for no view.
 - [reading-inputs](reading-inputs.md): Where files are cut, and how CSV is typed.
+- [one-pass](one-pass.md): Where a TPC query spends its time, a faster decoder, and why the aims are still missed.
 - [sources-and-sinks](sources-and-sinks.md): A format, a store and a database are each one folder behind a trait, and a new format is sandboxed by default.
 - [pacing-s3](pacing-s3.md): Equal shares of one window, and a congestion window within each.
 - [reading-from-s3](reading-from-s3.md): Versions are pinned, the decoders are the same, and no row group is cut.

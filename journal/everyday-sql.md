@@ -77,3 +77,29 @@ The aim of twice DuckDB's speed is met only by `damerau_levenshtein`. What stand
 - A `RANGE` frame that ends just before its peers has them all the same where the key is NULL, so `EXCLUDE CURRENT ROW` counted them twice. The comparison with DuckDB found it in the row of NULLs.
 - A kernel hides its body from the check of enums that are ordered by their text, and so did the new aggregate for moving quantiles. Reading that check found both; no comparison with DuckDB could have.
 - Using `baton sql` as an analyst would showed that `WITH r AS (... ORDER BY x DESC) SELECT * FROM r LIMIT 5` gave the five least rows. SQL allows that, and nobody means it. A query now keeps the order of its one subquery.
+
+## An independent check
+
+Ten workflows were written in DuckDB's manner before the page on SQL was read. **Five** were accepted, all with DuckDB's rows. Now nine are, but that is no longer a blind figure. The tenth has a `PIVOT` without a list, whose columns depend on the rows.
+Of 345 further wordings, 195 gave DuckDB's rows, and now 260 do. Three gave another answer in silence, and are mended: `substr(s, -3)` was the whole text, `list_distinct` kept a NULL, and a text that was cast to a list became its only item.
+
+| what | chosen | rejected, and why |
+| --- | --- | --- |
+| `list(x)` without an order | The order of its subquery, and then that of the values of all such calls together. | Sorting each list alone: `list(a)[i]` and `list(b)[i]` would be of different rows, which DuckDB's users rely on. |
+| capitals | A name that nothing has exactly means the one column that differs only in capitals. | Folding all names: workflows that have both `"Class"` and `class` would change their meaning. |
+| `max(x, n)`, the bit aggregates | Macros over `array_agg`. They hold a group's values, or its distinct ones. | An accumulator for each. It is the next step if groups of over 2 GiB matter. |
+| `histogram` | Counts by a window, and gathers the distinct pairs. | Counting a gathered list, which holds every row. |
+| `HUGEINT` | `BIGINT`, whose overflow is an error. | `DECIMAL(38, 0)`, for which `//` gives a fraction. |
+| `sha256`, `to_hex`, `string_to_array` | They keep PostgreSQL's values. | DuckDB's: `encode(sha256(x), 'hex')` would change in silence. |
+| a hint for an unknown function | Only a name that is one slip away. A test asks for every function of DuckDB's. | The nearest name, which offered `age` for `date`. |
+| JSON | A scanner of our own follows a path in one pass, and a chain of `->` becomes one path. A test holds it to `serde_json`. | A `DeserializeSeed`, which must parse a number to learn that it has no children, and so fails on `1e999`. |
+
+For a million rows on 2 busy cores, in ms, the best and the worst of two or three turns, each beside DuckDB's in the same sitting:
+
+| | before | DuckDB | after | DuckDB |
+| --- | --- | --- | --- | --- |
+| `detail ->> '$.loss.cause'` | 812 (1028) | 277 (316) | 263 (491) | 160 (196) |
+| `detail -> 'loss' ->> 'cause'` | 1370 (1490) | 463 (485) | 192 (338) | 194 (386) |
+| `jaro_winkler_similarity` beyond ASCII, whose letters now get a byte each | 454 (493) | 162 (366) | 245 (406) | 188 (377) |
+
+In that first sitting, on a release build, `printf` took 2.1 times DuckDB's time, `UNPIVOT` 2.8, and `kurtosis`, `mad` and `mode` about 1.5. Those are unchanged.

@@ -38,6 +38,9 @@ pub struct Args {
     /// Workers' host:port, with commas between them, or the path of a cluster.json
     #[arg(long, env = "BATON_CLUSTER")]
     cluster: Option<String>,
+    /// Give up when the cluster has been unavailable for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_S)]
+    timeout: u64,
     #[command(flatten)]
     insecure: Insecure,
 }
@@ -58,7 +61,7 @@ pub async fn explain(args: Args, format: Format) -> Result<()> {
         .zip(args.cluster)
         .filter(|_| args.settings.models.is_empty())
         .ok_or_else(|| anyhow!(USAGE))?;
-    let explanation = connect(&cluster, DEFAULT_TIMEOUT_S, &args.insecure)?.explain(&id).await?;
+    let explanation = connect(&cluster, args.timeout, &args.insecure)?.explain(&id).await?;
     format.answer(&explanation, show::explanation(&explanation));
     Ok(())
 }
