@@ -32,7 +32,7 @@ The later binaries were incremental builds on a busier host, so their totals can
 | A footer is decoded once, and not for each piece and five times at submission. | 4.7 | 1.2 |
 | The dry run's footprint comes from the rewrite that it makes anyway; walking an expression allocates nothing; a schema is encoded as bytes. | not told from noise | |
 
-All of decoding went from 59 to 22, which is a seventh of a query. Each figure is from one pass.
+All of decoding went from 59 to 22, which is a seventh of a query. Each figure is from one pass. One turn of `bench/tpc` with such a build then gave **1.14**, and 4.8 at worst, with all 121 answers right.
 
 Rejected on paper: copying the stretch between two NULLs as a block, which mispredicts once or twice in each word; and AVX-512's `vpexpand`, which would need the shuffles all the same for other processors.
 
