@@ -28,12 +28,12 @@ Each change of any record woke every follower. And a worker remembered eight pla
 | Fewer calls | The size of a catalog with plenty of room is asked once a second. Archiving a run's figures takes two calls in place of four. |
 | Plans that were used in the last 2 s stay, up to 64. | |
 
-| clients | runs a second, before | after | etcd's ms a run | the workers' |
+| clients | runs a second at e6de902e | at 8f8b8996 | etcd's ms a run | the workers' |
 | --- | --- | --- | --- | --- |
-| 32 | 32 | 34 | | |
-| 512 | 19 | 36 | 63 to 28 | 128 to 64 |
+| 32 | 72, 69 | 85, 85 | 20 to 18 | 30 to 22 |
+| 512 | 52, 51 | 86, 86 | 30 to 16 | 41 to 24 |
 
-These are barely optimized builds, once each, on a busy host. So they show that the fall is gone, and nothing about the height.
+These are two turns each on four cores of a busy host, at a better moment than the count above. The later commit has other changes too.
 
 Joining transactions by *and*, and repeating them singly after a refusal, would have needed no nesting. But a record's first try fails whenever it has just left the stage, so nearly every group would have been refused.
 **A trap:** etcd holds no nested write to its quota, so a group would have gone on filling a full etcd. Each group therefore also writes one plain key.
