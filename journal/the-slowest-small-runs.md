@@ -66,7 +66,17 @@ A stream is not measured, as its next batch may have any size. A worker that pro
 | Let a shorter giant push a longer one out sooner | The work that is left is measured in busy time, which was a quarter of the loop's time for `rings`. It would push out the wrong one. |
 | **Measure** | By arithmetic, `rings` now fits beside either of the others once those have run, and `logistic` and `calibrate` only just. **No fleet has shown it.** |
 
-## The 235 mixed runs
+## Played again on one host
 
-[They](one-queue.md#on-real-processes) were to reach 2. Before these changes, with their ten workers on four cores, the 99th percentile was 5.4 for small runs, 2.4 for medium and 2.3 for long ones, and none was queued.
-So nothing here would help them. On four cores the kernel shares out the time, where Baton believes that it does. They were not played on ten cores.
+Each was played once on four cores, while others loaded the host unevenly: a long run's time alone moved from 12 to 18 s within one play. 8f8b8996 lacks the change of placement.
+
+| 99th percentile | small | medium | giant or long |
+| --- | --- | --- | --- |
+| the day above, at e6de902e | 5.3 | 15.5 | 4.7 |
+| at 8f8b8996, on a host twice as busy | **11.5** | 4.5 | 2.7 |
+| [the 235 mixed runs](one-queue.md#on-real-processes), at e6de902e | 5.4 | 2.4 | 2.3 |
+| at 8f8b8996 | **7.3** | **4.1** | **4.3** |
+| the same with `BATON_SHARING=never` | **5.7** | **3.5** | **3.4** |
+
+**The aims of 3 and 2 are missed, and most of these figures got worse.** Noise and harm have not been told apart; that needs turns on ten quiet cores. With ten workers on four cores the kernel shares out the time, where Baton believes that it does.
+Three of the day's four slowest small runs came just as a machine was killed. The slowest, at 17, came in three seconds in which every run was slow, for a cause that was not found.
