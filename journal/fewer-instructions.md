@@ -67,7 +67,8 @@ Seconds of samples in the part that is named, from single profiles, unless it sa
 | No program for integers behind a join that turns out not to be unrolled | `rings`, machine code | 0.28 | none is made |
 @MORE@
 Not measured alone: `ln`, the sums of `stddev` and `corr` within a program, and widening group numbers a step at a time.
-`exp` is the nearest float for 98.9% of arguments, and `ln` for 99.8%. Their bits are the same at every level, as the baseline emulates the fused instruction.
+`exp` is the nearest float for 98.9% of arguments, and `ln` for 99.8%. Their bits are the same at every level, as the baseline calls a function for each fused step.
+**That is a loss on x86 without AVX2:** held to its baseline, `lags` on 2 million claims takes 9.8 s and took 4.6, and `counts` 7.5 and 3.2. A processor that lacks the instruction altogether will be slower still.
 
 ## Whole runs
 
