@@ -81,9 +81,10 @@ pub(super) struct OperatorReading {
     /// Of a fetch: its requests and its answers.
     pub network_bytes: u64,
     pub rows_in_doubt: u64,
+    pub busy_s: f64,
+    /// It is stored without names, so a new field comes last.
     #[serde(default)]
     pub rows_in_program: u64,
-    pub busy_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
