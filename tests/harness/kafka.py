@@ -250,7 +250,8 @@ class SecondBroker(Kafka):
     def __enter__(self):
         self.folder.mkdir()
         self._reserved = {"plain": reserve_port()}
-        self.address = f"127.0.0.1:{self._reserved['plain'].getsockname()[1]}"
+        self._ports = {"plain": self._reserved["plain"].getsockname()[1]}
+        self.address = f"127.0.0.1:{self._ports['plain']}"
         settings = SECOND.format(id=self._id, address=self.address, controller=self._first.path_to_controller.port)
         (self.folder / "server.properties").write_text(settings)
         return self._found(self._first.cluster_id)
