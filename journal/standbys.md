@@ -38,7 +38,7 @@ In brackets is the part of the run that was saved within three times the calm ru
 On 16 machines that shared the 8 cores, `calibrate` took 2.11 under the upgrade. Once the host had 14 busy threads for each core, it, `logistic` and `rings` were all over 3 there, and `shuffle` at 2.08.
 **The aims, 1.5 and 1.8 for an upgrade, are missed.** The whole day, wandering slowness, and the cost to a calm or a small run were not measured.
 
-A switch that a standby has prepared reads nothing, and its epoch is in the loop 15 to 50 ms after the last has ended. The longest gap between two saves was still 1.3 to 2.3 s, for the reasons [below](#what-is-left).
+A switch that a standby has prepared reads nothing, and its epoch is in the loop 15 to 50 ms after the last has ended. The longest gap between two saves was still 1.3 to 2.3 s, for the reasons [below](#what-was-left-then).
 
 | change | what it did by itself |
 | --- | --- |
@@ -57,7 +57,7 @@ A switch that a standby has prepared reads nothing, and its epoch is in the loop
 - Doing without half of the workers, rather than wait for a newcomer's replicated tables, made the others spill. Spilled rows turned skipping off, those workers seemed slow, and shares moved five times in vain.
 - A worker that exits as soon as it is in no epoch is gone before the next epoch reaches it. A fixed wait did not do either: the simulator found slow hubs. It now goes by the run's record.
 
-## What is left
+## What was left then
 
 - **The first versions of an epoch are dear.** `rings` numbers its groups and sends its fixed columns again: 0.9 s for two versions that later take 0.13 s each. A newcomer to `calibrate` has no boxes, and a worker that gives a split away loses its own.
   To keep those across epochs would not do, as the loop waits for the newcomer. The standby would have to rehearse a version.
@@ -146,3 +146,27 @@ Two rules made that worse, and have changed. Neither change was timed.
 
 **This will not be enough.** A death a minute and a leaver every 8 to 25 s leave no 45 s in a row. The shards need second copies, on disk if need be, so that a loss is a copy and no scan.
 The logs do not show why its three standbys for leavers were not ready after 5 to 16 s. One lost a worker. The others may have waited for a donor that was not prepared yet, or behind shorter runs.
+
+## Where it stands
+
+The benchmark of churn on 16 machines that shared 8 cores, on a host with two to three busy threads for each core. Each figure is one run against its own build's calm run, and every digest was the calm run's.
+The new builds were only partly optimized, so their calm runs took 1.1 to 1.5 times as long, and their notices with them. That favours them. "Before" is the first standby, in turns with the last column.
+
+| upgrade | aim | before, seed 2 | seed 1, before work moved within a version | seed 2, with `BATON_SHARING=never` | seed 2, with `auto` |
+| --- | --- | --- | --- | --- | --- |
+| `calibrate` | 1.5 | 2.50 | 1.64 | 2.06 | 2.28 |
+| `logistic` | 1.5 | 1.63 | 1.62 | 1.41 | over 3 |
+| `rings` | 1.8 | over 3 | 2.14 | 2.01 | over 3 |
+| `shuffle` | 1.8 | 1.39 | 1.71 | 1.52 | 1.71 |
+
+Why `auto` is so much worse was not looked into. The whole day took over 3 for `calibrate`, `logistic` and `rings`, and 1.89 for `shuffle`, all with `auto`; and over 3 for `logistic` with `never`.
+With the day's own times and slow links, `logistic` took 1.22 on 16 machines, with a pause of 2.3 s where a leaver was killed and an evicted table was built again. On 8 machines its longest pause was 0.5 s. None of this was timed on a fleet.
+
+What stands in the way:
+
+- **Short notices on few machines.** A newcomer reads a third of a share in 1.5 s, so the others fill up, and then only the empty ones may read. On 8 machines `logistic` took 2.57 once, and over 3 three times, the last with 21 s between two saves.
+- **A loop with fixed keys learns them again at each switch:** 0.7 to 0.9 s for `rings`, against 0.14 s an iteration. To keep the others' key caches gains nothing while all wait for the newcomer's, and that one needs the exchange to learn.
+  So a standby would have to run a whole version, with carried tables, and hand its caches on. Destinations are numbered by rank, and would first have to be numbered by shard.
+- **A lost shard makes all scan again,** and carried tables are restored at each switch.
+- **The work before the loop is not protected.** The first save came after 4.6 to 7.9 s, against 2.9 to 5.4 s when calm.
+- **The day has a starved machine and always a leaver,** and no speeds are measured while there is one.
