@@ -137,7 +137,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide worker group is wary of broadcasts.
 - [fetching-by-key](fetching-by-key.md): Claims stay where they are read, and fetch the columns of their policies.
 - [standbys](standbys.md): The loop waits for rows only when they were lost without notice.
-- [sharing-within-a-version](sharing-within-a-version.md): A worker's rows get second holders as far as it is behind, and it says who runs each.
+- [sharing-within-a-version](sharing-within-a-version.md): A worker's rows get second holders as far as it is behind, and it says who runs each. It is off, as copying slows a fleet.
 - [slow-machines](slow-machines.md): Shards move off a slow machine, and the fast ones read more.
 - [admission](admission.md): One worker keeps the queue, in memory, and runs over the same data share a placement.
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.

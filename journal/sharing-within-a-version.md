@@ -1,5 +1,7 @@
 # Work that moves within a version
 
+**It is off by default** (`BATON_SHARING`). It gains on one host, and on a fleet once the copies are there, but both fleets were slower while they copied.
+
 ## The problem
 
 Each version waits for its slowest worker. On 50 machines the busiest worker of `logistic` took 373 ms where the mean one took 122, and an iteration 436 ms.
@@ -31,7 +33,7 @@ Considered, and not built:
 | Both holders work from opposite ends without asking | They overlap, so receivers would have to hold rows until `Close`, and relays could not merge. |
 | Helpers on the same machine | Cheap to copy, but on the fleet whole machines were slow: 229 and 181 ms on the slowest two, against 111 on the median one. |
 
-## When to copy: the first rule lost on the fleet
+## When to copy: both rules lost on a fleet
 
 A copy costs its owner about two evaluations of its rows, and the helper as much. The helper decodes only when its thread is idle, which paces its requests. The owner encodes at once, or the one that most needs help would never get to it.
 
@@ -48,6 +50,21 @@ that idle cores make a copy free, where the network is the dear thing and a star
 Need alone would lose the beginning of every new spell of slowness. So a helper that waits for a third of the loop also **insures** half of its lot, for as long as chunks arrive quickly enough to finish within five iterations.
 With links of 200 Mbit/s that stops after the first chunks: 237 MB were copied, against 1,116 MB over loopback.
 
+That rule ran on 192 workers with 4.8 billion claims, in one run of 80 iterations each. Those machines were less uneven, so there was less to gain: without sharing the mean worker took 180 ms, and the busiest 296.
+
+| `logistic`, ms an iteration | all | version 5 | 17 | 29 | 41 | 53 | 65 | 77 | copied |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| never | 299 | 274 | 307 | 292 | 280 | 288 | 381 | 413 | |
+| auto, cold | **443** | 386 | 520 | 537 | 616 | 427 | 368 | 331 | 78 GB |
+| auto, warm | **461** | 559 | 717 | 480 | 563 | 378 | 293 | 264 | 12 GB |
+
+Need did not keep the copying small: where many workers are near the pace, each is behind some helper now and then. Half of the table was copied after all.
+In the slow versions all workers wait for 200 ms or more beyond the busiest, and the last `Open` is 30 to 180 ms late, against 6 to 30. **The cause is not known.** Words and markers may wait behind copies in the network,
+or each `Close` for an owner that has no core. The hosts also took more in those runs: 25 to 34% of the last machines, against 1 to 25%.
+
+To try next: record when each question leaves and its answer comes; time a third run, which copies nothing; let a helper give up a question that is not answered in time, which needs a word of acceptance before a grant counts;
+and let only the few workers that Loop End has waited for ask for copies, with a bound on the bytes for each version.
+
 ## On one host
 
 `bench/sharing.py` and `bench/churn.py`, with a core for each machine, on a host that other work kept busy. The runtime was only lightly optimized. Each figure is one run, in ms an iteration, cold and then warm.
@@ -60,11 +77,12 @@ With links of 200 Mbit/s that stops after the first chunks: 237 MB were copied, 
 | `logistic`, uneven, eight cores, first rule | 179, 169 | 132, 128 |
 | `logistic` with three versions in flight, side by side: calm; uneven | 58, 59; 74, 84 | 59, 58; 75, 74 |
 | `bayes`, side by side: calm; uneven | 96, 103; 139, 130 | 91, 92; 117, 116 |
-| `churn.py`, `logistic` on eight machines, two seeds: calm, in seconds | 13.1, 13.6 | **14.2, 14.7** |
-| the same, wandering | 26.0, 27.6 | 19.9, 17.0 |
-| so against its own calm run | 1.98, 2.02 | 1.40, 1.15 |
+| `churn.py`, `logistic` on eight machines, three seeds: calm, in seconds | 13.1, 13.6, 11.5 | **14.2, 14.7**, 11.6 |
+| the same, wandering | 26.0, 27.6, 23.0 | 19.9, 17.0, 14.7 |
+| so against its own calm run | 1.98, 2.02, 1.99 | 1.40, 1.15, 1.27 |
+| `churn.py`, `calibrate`, one seed, in seconds: calm; wandering | 6.9; 9.4 | **7.6; 10.4** |
 
-No run on that host is truly calm, so most of the calm ones made copies.
+No run on that host is truly calm, so most of the calm ones made copies. Whether the last row is noise was not found out.
 
 ## Rows in doubt: a trade-off that lost
 

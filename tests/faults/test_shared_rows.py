@@ -121,7 +121,10 @@ def test_rows_count_once_while_workers_begin_to_skip_them(data, tmp_path):
 
 
 def test_only_a_long_loop_that_waits_copies_rows_and_the_next_run_finds_them(data, tmp_path):
-    with Fleet(tmp_path, WORKERS, members=1, threads=1, **SETTINGS) as fleet, slowed(fleet.workers[0]):
+    with (
+        Fleet(tmp_path, WORKERS, members=1, threads=1, BATON_SHARING="auto", **SETTINGS) as fleet,
+        slowed(fleet.workers[0]),
+    ):
         fleet.wait_for_phase(submit(fleet, data, text("every row", iterations=8)), "finished")
         assert fleet.metric(COPIED) == 0
         run = submit(fleet, data, text("every row"))

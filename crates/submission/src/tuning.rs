@@ -96,7 +96,8 @@ impl Default for Tuning {
             rows_per_spreading_shard: 800_000,
             rows_per_piece: 50_000,
             pace_time: Duration::from_millis(250),
-            sharing: Sharing::Auto,
+            // `BATON_SHARING` in cli/src/config.rs tells what this gains, and why it is off.
+            sharing: Sharing::Never,
             given_percent: 25,
             wave_bytes: None,
             min_split_bytes: 6 << 20,
