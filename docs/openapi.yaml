@@ -13,7 +13,7 @@ info:
     another cluster, so a client that lives long should compare them.
 
     If a run reads data that the operator has restricted to groups, every request about it needs a token of those groups,
-    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB, or 12 MiB for new runs, queries and amendments. The server closes a
+    or an admin's, and others get 403. A request's head may have 32 KiB and its body 2 MiB, or 12 MiB for new runs, queries, amendments and answers. The server closes a
     connection that has been idle for 30 s. Every request that needs a token is written to the audit log.
 
     In rows, a float that is not a finite number is the text `NaN`, `Infinity` or `-Infinity`.
@@ -329,6 +329,28 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amend"}}}}
       responses:
         "200": {description: Done., content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/turn:
+    get:
+      operationId: turn
+      summary: "What a run with `next: {client: ...}` asks of its client. Read the rows from `state` and `sinks`, at that version."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/meant"
+        - {name: wait_ms, in: query, schema: {type: integer}, description: "How long to wait while it asks nothing and has not ended, up to 30 s."}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/NextTurn"}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/runs/{id}/answer:
+    post:
+      operationId: answer
+      summary: "Answers a turn, and returns once its iteration has a durable answer. The first counts, so it is safe to repeat. For the run's owner or an admin."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/meant"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TurnAnswer"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {type: object, required: [taken], properties: {taken: {type: boolean, description: Whether the answer that counts has these rows.}}}}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/sweeps:
     post:
@@ -817,6 +839,25 @@ components:
         table: {type: string}
         rows: {$ref: "#/components/schemas/GivenRows"}
         by: {type: string, description: A secured cluster goes by the token instead.}
+    NextTurn:
+      type: object
+      required: [status, turn]
+      properties:
+        status: {$ref: "#/components/schemas/RunStatus"}
+        turn:
+          type: [object, "null"]
+          required: [iteration, digest, tables]
+          properties:
+            iteration: {type: integer, description: The newest saved version. The answer is for the next.}
+            digest: {type: string, description: Stands for the run and all its rows so far.}
+            tables: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "The state tables to answer with, each with the sinks that it is made from."}
+    TurnAnswer:
+      type: object
+      required: [iteration, digest, state]
+      properties:
+        iteration: {type: integer}
+        digest: {type: string, description: "The turn's. With any other, the answer is refused."}
+        state: {type: object, additionalProperties: {$ref: "#/components/schemas/GivenRows"}, description: Each of the turn's tables.}
     SentModels:
       type: object
       description: By name. Each takes the place of the workflow's path for it, or of a fork's parent's model.
@@ -980,6 +1021,7 @@ components:
         name: {type: string}
         columns: {type: array, items: {type: string}}
         is_rule_set: {type: boolean}
+        client: {type: [array, "null"], items: {type: string}, description: "If a client gives its next version: the sinks which that is shown."}
     Sink:
       type: object
       required: [name, columns, key, rules_hit, carried]

@@ -76,6 +76,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [statistics](statistics.md): Correlations come from exact sums, a quantile is a window and a `min`, and `arg_min` is a `min` of packed bytes.
 - [models](models.md): A model is an input, and its trees are run on sets of rows as bits.
 - [onnx](onnx.md): A graph is run on formulas for one row, and becomes trees and steps over columns.
+- [loop-end-in-the-client](loop-end-in-the-client.md): A client's answer is one write to the record, and the next version waits for it.
 - [reasons-of-a-model](reasons-of-a-model.md): TreeSHAP as a quadrature, for a strip of rows at once.
 - [sent-models](sent-models.md): A model comes in the request and stays in the submission; features by name; several outputs.
 - [functions-and-files](functions-and-files.md): A call is replaced in the parsed query, and the client puts files into the workflow's text.

@@ -39,6 +39,9 @@ The file is read by a hundred lines of our own and not by `prost`, whose structs
 - NaN becomes NULL. It would sort first in a descending order, and a claim with a missing amount would top the queue.
 - It reads classifiers of doubles with a `ZipMap`, which skl2onnx writes and the runtime refuses.
 
+An independent check ran eleven pipelines of its own, with missing values and unknown categories, and found them within 1.2e-7 of the runtime. It found one wrong answer, in which Baton agreed with the runtime:
+a `CatBoostRegressor` with the Poisson or Tweedie loss exports the logarithm of what its `predict` gives, and the file does not say so. Python now refuses to send such an object, and the manual says to write `exp`.
+
 ## Speed
 
 Nanoseconds of processor time for a row of 20 floats, from three turns of `bench/onnx_models.py` on two cores of a busy Xeon. The runtime has one thread, batches of 4,096 rows and no `ZipMap`.

@@ -106,6 +106,13 @@ def test_every_answer_is_as_described(secured, claims):
     ask("control", id="b", control="pause", orders=orders, command=7, uid=secured.status("b")["uid"])
     ask("amend", {"id": "x", "table": "s", "rows": {"json": [{"n": 2}]}}, id="b")
     assert ask("show", id="b")["amendments"]
+    driven = "{loop: {iterations: 2}, state: {s: {start: SELECT 1 AS n, next: {client: []}}}}"
+    ask("submit", submission | {"id": "d", "workflow": driven})
+    secured.wait_for_version("d", 1)
+    digest = ask("turn", id="d", wait_ms=30_000)["turn"]["digest"]
+    assert ask("answer", {"iteration": 1, "digest": digest, "state": {"s": {"json": [{"n": 2}]}}}, id="d")["taken"]
+    secured.wait_for_phase("d", "finished")
+    assert ask("tables", id="d")["state"][0]["client"] == []
     for name in ("runs", "metrics", "clusterMetrics"):
         ask(name)
     ask("control", id="a", control="pause", status=400)

@@ -77,10 +77,15 @@ def test_commands_and_experiments(claims, tmp_path):
 
 
 def test_python(cluster, claims, tmp_path):
-    (code,) = blocks("docs/python.md", "python")
+    code, drive = blocks("docs/python.md", "python")
     code = code.replace("10.0.0.5:7420,10.0.0.6:7420", str(cluster.file)).replace("/data/claims", str(claims))
     (tmp_path / "example.py").write_text(code + "print(cutoffs._version.nunique(), queue['_version'].min())")
     assert shell(f"python {tmp_path}/example.py", ROOT, PYTHONPATH=ROOT / "python").split() == ["100", "100"]
+    state = {"weights": {"start": "SELECT 0.0 AS w", "next": {"client": ["gradient"]}}}
+    descent = {"loop": {"iterations": 3}, "state": state, "steps": {"gradient": "SELECT 2 * (w - 5) AS g FROM weights"}}
+    submit = f"import baton\nrun = baton.Cluster('{cluster.file}').submit({descent}, '{tmp_path}')\n"
+    (tmp_path / "example.py").write_text(f"{submit}{drive}\nprint(run.state('weights').to_arrow()['w'][0])")
+    assert shell(f"python {tmp_path}/example.py", ROOT, PYTHONPATH=ROOT / "python").split() == ["1.8"]
 
 
 def test_the_whole_workflow(cluster, tmp_path):

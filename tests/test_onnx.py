@@ -201,6 +201,16 @@ def test_catboost_with_a_bias_gives_what_catboost_does():
     assert_near(in_baton(model, single(HOLES), "predict"), model.predict_proba(single(HOLES))[:, 1])
 
 
+@pytest.mark.parametrize("loss", ["Poisson", "Tweedie:variance_power=1.5"])
+def test_catboost_is_not_sent_if_its_export_would_predict_something_else(loss, tmp_path):
+    rows = single(DIABETES)
+    model = boosted(catboost.CatBoostRegressor, loss_function=loss).fit(rows, PROGRESS / 100)
+    with pytest.raises(baton.BatonError, match="logarithm"):
+        in_baton(model, rows, "predict")
+    model.save_model(str(file := tmp_path / "model.onnx"), format="onnx")
+    assert_near(np.exp(in_baton(file, rows, "predict")), model.predict(rows))
+
+
 def test_null_is_missing_and_a_row_without_a_score_has_null():
     rows = PATIENTS[["sugar", "sex", "age"]].assign(sugar=PATIENTS.sugar.replace("", np.nan), sex=PATIENTS.sex + " ")
     columns = make_column_transformer(

@@ -49,6 +49,8 @@ ROUTES = {
     "GET /v1/runs/{id}/preview/{step}": (GROUP, ""),
     "POST /v1/runs/{id}/fork": (GROUP, ""),
     "POST /v1/runs/{id}/amend": (OWNER, ""),
+    "GET /v1/runs/{id}/turn": (GROUP, ""),
+    "POST /v1/runs/{id}/answer": (OWNER, ""),
     "POST /v1/runs/{id}/{control}": (OWNER, ""),
     "DELETE /v1/runs/{id}": (OWNER, ""),
     "POST /v1/workers/{name}/drain": (ADMIN, ""),
@@ -70,6 +72,8 @@ ROUTES = {
 }
 # An admin gets past the guard of these, and is then told that the request makes no sense here.
 POINTLESS = ("/drain", "/forget", "/file", "POST /v1/restore", "/restore/runs", "/allow-delivery")
+# The same for a run that has no client. test_turns.py has one that does.
+POINTLESS += ("/turn", "/answer")
 
 
 @pytest.fixture
@@ -106,6 +110,7 @@ def body(template, role, data):
         "/v1/sweeps": submission | {"values": {"p": [1]}},
         "/v1/runs/{id}/fork": new | {"version": 1},
         "/v1/runs/{id}/amend": new | {"table": "knob", "rows": {"json": [{"k": 1}]}},
+        "/v1/runs/{id}/answer": {"iteration": 1, "digest": "0" * 32, "state": {}},
         "/v1/restrictions/lift": {"name": "spare"},
         "/v1/tokens/revoke": {"name": "x", "up_to_ms": 1},
     }.get(template)

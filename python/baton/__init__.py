@@ -17,6 +17,7 @@ from ._rows import Rows
 from ._run import Run
 from ._status import Delivery, Phase, Status
 from ._sweep import Sweep
+from ._turns import Turn
 
 __version__ = "0.2.0"
 
@@ -34,6 +35,7 @@ __all__ = [
     "RunError",
     "Status",
     "Sweep",
+    "Turn",
     "WorkflowError",
     "check",
     "explain",

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import tempfile
 import warnings
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from decimal import Decimal
 from typing import IO, Any
 
@@ -17,6 +17,8 @@ from ._errors import BatonError, Diagnostic, WorkflowError
 
 # What these commands note is what their answer leaves out.
 _READERS = ("table", "preview", "why", "diff")
+
+Started = tuple[subprocess.Popen[bytes], Callable[[], str]]
 
 
 @functools.cache
@@ -32,12 +34,12 @@ def binary() -> str:
 
 
 @contextlib.contextmanager
-def output(
-    *arguments: object, variables: Mapping[str, str] | None = None, given: bytes = b"", pipes: Sequence[int] = ()
-) -> Iterator[IO[bytes]]:
-    """A command's stdout, to be read to its end. The command is killed if the reader gives up, as on Ctrl-C.
+def process(
+    *arguments: object, variables: Mapping[str, str] | None = None, pipes: Sequence[int] = ()
+) -> Iterator[Started]:
+    """A command with pipes for stdin and stdout, and what waits for its end. That raises its error, or gives its notes.
 
-    It must read what is `given` on its stdin before it writes much. It inherits the `pipes`.
+    It is killed if the caller gives up, as on Ctrl-C. It inherits the `pipes`.
     """
     command, environment = [binary(), *map(str, arguments)], {**os.environ, **(variables or {})}
     if any("\0" in argument for argument in command):
@@ -49,21 +51,37 @@ def output(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=notes, env=environment, pass_fds=pipes
         ) as it,
     ):
-        assert it.stdin
-        assert it.stdout
+
+        def finish() -> str:
+            it.wait()
+            notes.seek(0)
+            message = notes.read().decode(errors="replace").strip().removeprefix("error: ")
+            if it.returncode != 0:
+                raise BatonError(message or f"the `baton` command ended with the code {it.returncode}")
+            return message
+
         try:
-            with contextlib.suppress(BrokenPipeError), it.stdin:
-                it.stdin.write(given)
-            yield it.stdout
+            yield it, finish
         except BaseException:
             it.kill()
+            assert it.stdin
+            with contextlib.suppress(BrokenPipeError):
+                it.stdin.close()
             raise
-        it.wait()
-        notes.seek(0)
-        message = notes.read().decode(errors="replace").strip().removeprefix("error: ")
-        if it.returncode != 0:
-            raise BatonError(message or f"the `baton` command ended with the code {it.returncode}")
-        if message and next(word for word in arguments if word != "--json") in _READERS:
+
+
+@contextlib.contextmanager
+def output(
+    *arguments: object, variables: Mapping[str, str] | None = None, given: bytes = b"", pipes: Sequence[int] = ()
+) -> Iterator[IO[bytes]]:
+    """The stdout of a `process`, to be read to its end. It must read what is `given` on stdin before it writes much."""
+    with process(*arguments, variables=variables, pipes=pipes) as (it, finish):
+        assert it.stdin
+        assert it.stdout
+        with contextlib.suppress(BrokenPipeError), it.stdin:
+            it.stdin.write(given)
+        yield it.stdout
+        if (message := finish()) and next(word for word in arguments if word != "--json") in _READERS:
             warnings.warn(message, stacklevel=1)
 
 
@@ -109,6 +127,9 @@ class Caller:
     def explain(self, id: str) -> dict[str, Any]:
         (only,) = answers("explain", "--", id, variables=self._variables)
         return only
+
+    def process(self, verb: str, *arguments: object) -> contextlib.AbstractContextManager[Started]:
+        return process(verb, *self._options, *arguments, variables=self._variables)
 
     def output(
         self, verb: str, *arguments: object, given: bytes = b"", pipes: Sequence[int] = ()

@@ -58,18 +58,24 @@ def _contents(model: Any) -> bytes:
     if onnx and isinstance(model, onnx.ModelProto):
         return bytes(model.SerializeToString())
     if catboost and isinstance(model, catboost.CatBoost):
-        return _of_catboost(model, catboost.CatBoostError)
+        return _of_catboost(model, catboost)
     raise ValueError(
         f"it is a {type(model).__name__}; give a path, or a model of LightGBM, XGBoost, CatBoost or ONNX,"
         " such as `skl2onnx.to_onnx(estimator, X[:1])` gives"
     )
 
 
-def _of_catboost(model: Any, refusal: type[Exception]) -> bytes:
+def _of_catboost(model: Any, catboost: Any) -> bytes:
+    loss = model.get_all_params().get("loss_function", "") if model.is_fitted() else ""
+    if isinstance(model, catboost.CatBoostRegressor) and loss.startswith(("Poisson", "Tweedie")):
+        raise ValueError(
+            f"with the loss {loss}, CatBoost exports the logarithm of its prediction;"
+            ' send the file of `save_model(format="onnx")`, and write `exp(predict(...))`'
+        )
     with tempfile.TemporaryDirectory() as folder:
         try:
             model.save_model(path := os.path.join(folder, "model.onnx"), format="onnx")
-        except refusal as error:
+        except catboost.CatBoostError as error:
             raise ValueError(error) from error
         return Path(path).read_bytes()
 

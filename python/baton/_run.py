@@ -2,7 +2,7 @@
 
 import contextlib
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from typing import Any, Literal
 
 import pyarrow as pa
@@ -14,6 +14,7 @@ from ._models import Models, model_options
 from ._provenance import InputFile, Provenance
 from ._rows import Rows
 from ._status import Status
+from ._turns import Turn, drive, turns
 from ._values import as_text, set_options
 
 
@@ -172,6 +173,22 @@ class Run:
         """
         with state_options({table: rows}) as given:
             return int(self._order("amend", *given, *_options(id=id))["version"])
+
+    def drive(self, /, **functions: Callable[..., Any]) -> Status:
+        """Gives each state table with `next: {client: [STEPS]}` its next version, until the run has ended as in `wait`.
+
+        A table's function gets its rows and those of each step, as Arrow tables, and returns rows as `Turn.answer`
+        takes them. If it raises, or its rows are refused, the run goes on waiting, and can be driven again.
+        """
+        drive(self.turns(), functions)
+        return self.wait(progress=False)
+
+    def turns(self) -> Generator[Turn, None, Status]:
+        """The same for a caller that has a loop of its own: each iteration that waits for an answer, to the run's end.
+
+        It waits through an outage of any length. If the run fails or is cancelled, it ends with a `RunError`.
+        """
+        return turns(self._caller, self.id, self._uid)
 
     def pause(self) -> Status:
         """Stops the run at its saved version."""

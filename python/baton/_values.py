@@ -52,6 +52,16 @@ def write_table(rows: Any, file: Path) -> None:
         pq.write_table(_as_table(rows), file)
 
 
+def as_stream(rows: Any, what: str) -> bytes:
+    """The same as an Arrow stream."""
+    with _taking(what):
+        table, stream = _as_table(rows), pa.BufferOutputStream()
+        options = pa.ipc.IpcWriteOptions(compression="zstd" if table.nbytes > 1 << 16 else None)
+        with pa.ipc.new_stream(stream, table.schema, options=options) as writer:
+            writer.write_table(table)
+    return bytes(stream.getvalue())
+
+
 def _as_table(rows: Any) -> pa.Table:
     if isinstance(rows, list):
         if not all(isinstance(row, Mapping) for row in rows):

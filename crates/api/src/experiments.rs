@@ -2,14 +2,19 @@
 
 use axum::{
     Extension, Json, Router,
-    extract::{Path, rejection::JsonRejection},
-    routing::post,
+    extract::{
+        Path, Query,
+        rejection::{JsonRejection, QueryRejection},
+    },
+    routing::{get, post},
 };
 use baton_frontend::{Terms, Worker};
 use baton_protocol::{
     experiments::{Amend, Amended, Fork, Sweep, SweptRun},
+    turns::{Answered, NextTurn, TurnAnswer},
     view::RunStatus,
 };
+use serde::Deserialize;
 
 use crate::{
     answer::Answer,
@@ -20,6 +25,8 @@ pub fn routes() -> Router {
     Router::new()
         .route("/v1/runs/{id}/fork", post(fork))
         .route("/v1/runs/{id}/amend", post(amend))
+        .route("/v1/runs/{id}/turn", get(turn))
+        .route("/v1/runs/{id}/answer", post(answer))
         .route("/v1/sweeps", post(sweep))
 }
 
@@ -43,6 +50,31 @@ async fn amend(
     let amend = body?.0;
     let amend = Amend { by: caller.name_or(amend.by), ..amend };
     Ok(Json(worker.amend(&id, amend, terms).await?))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct TurnQuery {
+    uid: Option<String>,
+    wait_ms: u64,
+}
+
+async fn turn(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    query: Result<Query<TurnQuery>, QueryRejection>,
+) -> Answer<Json<NextTurn>> {
+    let TurnQuery { uid, wait_ms } = query?.0;
+    Ok(Json(worker.next_turn(&id, uid, wait_ms).await?))
+}
+
+async fn answer(
+    Extension(worker): Extension<Worker>,
+    Path(id): Path<String>,
+    Order(_, terms): Order,
+    body: Result<Json<TurnAnswer>, JsonRejection>,
+) -> Answer<Json<Answered>> {
+    Ok(Json(worker.answer_turn(&id, body?.0, terms).await?))
 }
 
 async fn sweep(

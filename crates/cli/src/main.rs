@@ -70,6 +70,8 @@ enum Command {
     Fork(commands::fork::Args),
     /// Give a live run new rows for a state table
     Amend(commands::amend::Args),
+    /// Let another program give a run the next version of its state, in each iteration
+    Drive(commands::drive::Args),
     /// Show one run, or all runs and workers
     Status(status::Args),
     /// Show what a run was given: its workflow, its parameters, and its inputs as they were fixed
@@ -182,6 +184,7 @@ fn dispatch(command: Command, format: Format) -> Result<()> {
         Command::Sweep(args) => block_on(commands::sweep::sweep(args, format)),
         Command::Fork(args) => block_on(commands::fork::fork(args, format)),
         Command::Amend(args) => block_on(commands::amend::amend(args, format)),
+        Command::Drive(args) => block_on(commands::drive::drive(args)),
         Command::Preview(args) => block_on(commands::preview::preview(args, format)),
         Command::Diff(args) => block_on(commands::diff::diff(args, format)),
         Command::Status(args) => block_on(status::status(args, format)),

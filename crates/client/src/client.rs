@@ -32,7 +32,7 @@ const GIVE_UP_WHEN_DOWN: Duration = Duration::from_secs(3);
 /// How long a node has a question for itself, before others are asked too.
 const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The same for a page. A node may hold a follower's request for a second, and a large page takes a while to make.
-const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+pub(crate) const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 /// The same for a batch of a sink, which its holder only has to read from its disk.
 const ROWS_HEDGE_DELAY: Duration = Duration::from_millis(700);
 
@@ -267,7 +267,7 @@ impl Client {
         self.persist(|failures| self.attempt_hedged((None, &request), STATUS_HEDGE_DELAY, failures, decode)).await
     }
 
-    async fn attempt_hedged<T>(
+    pub(crate) async fn attempt_hedged<T>(
         &self,
         question: (Option<&str>, &Request),
         delay: Duration,
@@ -462,7 +462,7 @@ impl Client {
         }
     }
 
-    async fn attempt_with_catalog<T: DeserializeOwned>(
+    pub(crate) async fn attempt_with_catalog<T: DeserializeOwned>(
         &self,
         id: &str,
         request: &Request,

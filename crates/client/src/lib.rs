@@ -21,6 +21,7 @@ mod output;
 mod query;
 mod sink_rows;
 mod transport;
+mod turns;
 mod versions;
 mod watch;
 
@@ -33,4 +34,5 @@ pub use output::Output;
 pub use query::Answer;
 pub use sink_rows::SinkRows;
 pub use transport::Transport;
+pub use turns::Driver;
 pub use versions::{Event, Until, Versions};

@@ -31,7 +31,7 @@ pub(crate) struct Request {
     pub path: Vec<String>,
     pub query: Vec<(&'static str, String)>,
     pub json: Option<serde_json::Value>,
-    /// In place of `json`.
+    /// In place of `json`: a file, or for a POST some JSON whose numbers must keep every digit.
     pub body: Option<bytes::Bytes>,
     /// How long even a healthy node may send nothing.
     pub limit: Duration,
@@ -241,7 +241,8 @@ impl Transport {
         if let Some(json) = &request.json {
             builder = builder.json(json);
         } else if let Some(body) = &request.body {
-            builder = builder.body(body.clone());
+            let kind = if request.method == Method::POST { "application/json" } else { "application/octet-stream" };
+            builder = builder.header(reqwest::header::CONTENT_TYPE, kind).body(body.clone());
         }
         let response = builder.send().await.map_err(|error| broken(address, &error))?;
         if let Some(version) = response.headers().get(API_HEADER).filter(|version| *version != API_VERSION) {

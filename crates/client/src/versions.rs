@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::{Client, Error};
 
 /// How long a node holds a follower's request while there is nothing new. A change of phase shows no later than this.
-const WAIT_MS: u64 = 1000;
+pub(crate) const WAIT_MS: u64 = 1000;
 
 /// How far to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl Client {
     }
 
     /// Leaves a node whose answer was of no use.
-    fn reject_stale(&self, status: &RunStatus) -> Error {
+    pub(crate) fn reject_stale(&self, status: &RunStatus) -> Error {
         self.move_on();
         let fallback = if status.unconfirmed { "no catalog quorum" } else { "a saved version is out of reach" };
         Refusal::Unavailable(status.reason.clone().unwrap_or_else(|| fallback.to_owned())).into()

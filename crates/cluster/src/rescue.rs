@@ -12,6 +12,7 @@ use baton_protocol::{
     checkpoint::{FileName, RunKey},
     reasons::{Code, Reason},
     record::RunRecord,
+    turns::RecordedAnswer,
     view::{Control, Phase},
 };
 use baton_store::{LocalStore, Reply, Request};
@@ -180,13 +181,19 @@ fn follows(later: &RunRecord, earlier: &RunRecord) -> bool {
         && later.facts.submitted_at_ms > earlier.facts.submitted_at_ms
 }
 
-/// Two histories of a run cannot both stay. If the one that goes has an amendment of its own, the run stops and says so.
+/// Two histories of a run cannot both stay. If the one that goes has an amendment or an answer of its own, the run stops and says so.
 fn merged_or_held(now: &RunRecord, lost: &RunRecord) -> Option<RunRecord> {
     let record = merged(now, lost);
     let mut kept = record.as_ref().unwrap_or(now).clone();
     let has_all_of = |other: &RunRecord| {
+        let is_kept = |it: &RecordedAnswer| {
+            kept.answers.recent.contains(it)
+                || kept.answers.recent.first().is_some_and(|own| own.iteration > it.iteration)
+        };
+        let has_answers = other.answers.recent.iter().all(is_kept);
         let (own, other) = (&kept.amendments, &other.amendments);
-        other.earlier.is_none_or(|_| other.earlier == own.earlier)
+        has_answers
+            && other.earlier.is_none_or(|_| other.earlier == own.earlier)
             && other.recent.iter().all(|it| own.recent.contains(it))
     };
     let reason = Some(Reason::new(Code::Recovered, LOST_AMENDMENT));

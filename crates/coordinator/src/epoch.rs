@@ -4,7 +4,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Rank,
+    Rank, Version,
     checkpoint::Head,
     copies::Member,
     reasons::{Code, Reason},
@@ -157,6 +157,7 @@ impl Coordinating<'_> {
         self.loop_end.begin(&executor, &head, replacements, work);
         let steering = Steering { setting, executor: &executor, loop_end: &self.loop_end, course, start_time };
         let has_stream = submission.has_stream();
+        let asks_client = submission.has_client() && lost.is_none() && self.lease.stops_after.is_none();
         let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
         let retention = Retention::new(retained_versions, &head);
         let planned_until =
@@ -164,7 +165,7 @@ impl Coordinating<'_> {
         let is_on_probation = record.suspicion.probation.is_some();
         tokio::select! {
             biased;
-            ended = Saver::new(self.lease, &self.loop_end, head.clone(), replay.as_ref(), &retention, has_stream).run() => ended?,
+            ended = Saver::new(self.lease, &self.loop_end, head.clone(), replay.as_ref(), &retention, has_stream).run(asks_client) => ended?,
             never = self.loop_end.run(&executor, self.lease, submission, stop_after) => match never {},
             never = progress::report(self.lease, &self.loop_end, &executor) => match never {},
             reviewed = self.review(replay.as_ref()) => reviewed?,
@@ -221,7 +222,8 @@ impl Coordinating<'_> {
             let sequence = self.lease.record().sequence;
             // Its turn begins, although it may save nothing for a day.
             let is_prepared = || service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared());
-            if (self.idle_until().is_some() && is_prepared()) || self.awaits_mending() {
+            let is_idle = self.idle_until().is_some() || self.unanswered().is_some();
+            if (is_idle && is_prepared()) || self.awaits_mending() {
                 self.lease.reservation.note_prepared();
             }
             sleep(RENEWAL_GAP).await;
@@ -271,14 +273,20 @@ impl Coordinating<'_> {
         (absent.version == self.lease.record().reached_version() + 1).then_some(absent)
     }
 
-    /// Whether the run lacks something of its own, for however long: an input to refresh, or the files to begin with.
+    /// The iteration that waits for a client, if that is saved.
+    fn unanswered(&self) -> Option<Version> {
+        self.loop_end.turns.awaited().filter(|&iteration| iteration == self.lease.record().saved_version())
+    }
+
+    /// Whether the run lacks something of its own, for however long: an input to refresh, an answer's file, or the files to begin with.
     fn awaits_mending(&self) -> bool {
         self.loop_end.unrefreshed.lock().is_some()
+            || self.loop_end.turns.obstacle().is_some()
             || (!self.loop_end.has_begun() && !self.loop_end.obstructed().is_empty())
     }
 
     /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use or can be of
-    /// none, or while its first still prepares. One that only waits for its stream stays away until the batch has come.
+    /// none, or while its first still prepares. One that only waits for its stream or its client stays away until that has come.
     async fn yield_reservation(&self) -> Outcome {
         let before = self.lease.record().saved_version();
         loop {
@@ -291,6 +299,10 @@ impl Coordinating<'_> {
                 let reason =
                     batch.unconfirmed.clone().map_or(Reason::new(Code::AwaitingBatch, reason), |(_, reason)| reason);
                 let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
+                return Outcome::Done;
+            } else if let Some(iteration) = self.unanswered().filter(|_| record.missing.is_none()) {
+                let _ = self.lease.write(|record| record.pause_for_answer(iteration)).await;
+                consider(&self.lease.service, &record.run.id);
                 return Outcome::Done;
             } else if (has_just_begun || record.saved_version() > before || self.awaits_mending())
                 && record.missing.is_none()

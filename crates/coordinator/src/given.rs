@@ -8,12 +8,13 @@ use baton_protocol::{
     checkpoint::{FileName, Head},
     reasons::{Code, Reason},
     record::RunRecord,
+    turns::AnsweredRows,
 };
 use baton_store::{Missing, Store};
 use baton_submission::Submission;
 use bytes::Bytes;
 
-use crate::{refresh, replay::load_head};
+use crate::{refresh, replay::load_head, turns};
 
 /// The amendments that an epoch applies, in order, each with its rows.
 #[derive(Default)]
@@ -69,6 +70,7 @@ pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submiss
     for Amendments { earlier, recent } in amendment_lists(store, record).await? {
         files.extend(recent.iter().map(|amendment| amendment.rows).chain(earlier).map(FileName::irreplaceable));
     }
+    files.extend(turns::files(store, record).await?);
     files.extend(refresh::lists(store, record, record.base_version()).await?.into_iter().map(|(file, _)| file));
     files.extend(submission.inheritance.refreshes.map(FileName::irreplaceable));
     if let Some(head) = first_head(record, submission) {
@@ -82,10 +84,14 @@ pub async fn given_files(store: &Store, record: &RunRecord, submission: &Submiss
     Ok(files)
 }
 
-/// The back edge of the run's checkpoint `head`, as its next epoch will see it.
+/// The back edge of the run's checkpoint `head`, as its next epoch will see it: with a client's answer, and then the amendments.
 pub async fn amended_back_edge(store: &Store, record: &RunRecord, head: &Head) -> Result<Vec<Vec<Bytes>>, Missing> {
     let replacements = Replacements::load(store, record, &amendments_of(store, record).await?, head.version).await?;
     let mut states = head.pending.clone();
+    let answers = turns::answers_from(store, record, head.version).await?;
+    if let Some((answer, state)) = answers.first().filter(|it| it.iteration == head.version).zip(states.first_mut()) {
+        store.load::<AnsweredRows>(&record.run, &[answer.file()]).await?.apply(state);
+    }
     (head.version + 1..).zip(&mut states).for_each(|(version, state)| replacements.apply(version, state));
     Ok(states)
 }

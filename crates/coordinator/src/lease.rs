@@ -39,7 +39,7 @@ pub(crate) struct Lease {
     /// Those that have been reviewed, and the first version of the state that they have changed since the epoch began.
     amendments: Mutex<(Amendments, Version)>,
     pub reservation: Arc<Reservation>,
-    /// As last written.
+    /// As last written, or [caught up with](Self::catch_up).
     record: Mutex<RunRecord>,
     /// When that write began. The run's time has been counted up to then.
     counted_to: Mutex<Instant>,
@@ -146,6 +146,19 @@ impl Lease {
                     asked_at = Instant::now();
                 }
             }
+        }
+    }
+
+    /// Reads what others have added to the record. If that fails, or the epoch is over, the next write finds out.
+    pub async fn catch_up(&self) {
+        let mut entry = self.entry.lock().await;
+        if let Ok(current) = self.service.registry.get(&self.run.id).await
+            && let Some(record) = &current.record
+            && record.is_coordinated_under(self.fence)
+            && !self.has_lost_a_write(record)
+        {
+            *self.record.lock() = record.clone();
+            *entry = current;
         }
     }
 

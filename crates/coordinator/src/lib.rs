@@ -11,7 +11,7 @@
 //! | `preparation`, `balance`, `keepers`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
 //! | `handover`, `replicas` | copying prepared rows between workers; a replicated table to those that lack it |
 //! | `loop_end`, `batch_log`, `inherited_batches`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
-//! | `given` | the checkpoint that a fork begins with, and amendments |
+//! | `given`, `turns` | the checkpoint that a fork begins with, and amendments; a client's answers |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
 //! | `target/`, `replan` | ending an epoch on purpose: for other workers or shares, which a standby prepares; for a better plan |
 //! | `failures`, `unreadable`, `other_plans` | machines that keep failing, cannot read or spill, or are of another release |
@@ -66,6 +66,7 @@ mod streams;
 mod takeover;
 mod target;
 mod topics;
+mod turns;
 mod unreadable;
 mod work_stealing;
 mod worker_group;
@@ -93,6 +94,7 @@ pub use crate::{
     replay::{checkpoint_of, load_head},
     takeover::{CoordinatorTasks, begin, consider},
     topics::{inherited_cuts, saved_cuts},
+    turns::answers_from,
 };
 
 /// What a worker needs to coordinate runs, and the runs that it is coordinating.
@@ -133,6 +135,8 @@ pub enum Request {
     Coordinates { id: String },
     /// Whether this run may yet crash the worker, or has done so and that is not reported yet.
     IsAtWork { tag: RunTag },
+    /// The record of the run with this id has a further answer of a client.
+    Answered { id: String },
     /// As `Coordinate`, for a run that has had no epoch. It brings the run's entry and its submission.
     Begin { id: String, offer: Offer, entry: SentEntry, submission: Bytes },
 }
@@ -175,6 +179,7 @@ impl CoordinatorService {
                 true
             }
             Request::Coordinates { id } => self.tasks.is_coordinating(&id),
+            Request::Answered { id } => self.tasks.note_answer(&id),
             Request::IsAtWork { tag: run } => quarantine::is_at_work(self, run),
         }
     }

@@ -22,6 +22,7 @@ use baton_protocol::{
     reasons::{Code, Reason},
     record::{RunRecord, Saved},
     saving::{Occasion, Saving},
+    turns::awaiting_client,
     view::Phase,
 };
 use baton_runtime::{
@@ -41,6 +42,7 @@ use crate::{
     old_batches,
     streams::{Batches, await_batches, pin_ahead, share_out_batches},
     topics::{Opening, Topics},
+    turns::Turns,
     unreadable,
     work_stealing::SplitPool,
     worker_group::{Shortage, one_machine},
@@ -61,6 +63,7 @@ pub(crate) struct LoopEnd {
     /// Whether the epoch's plan carries errors as values. Only then does a failed expression fail the run.
     pub(crate) tracks_errors: bool,
     pub batches: Batches,
+    pub(crate) turns: Turns,
     /// Only the opening of versions uses these.
     topics: Mutex<Topics>,
     parents_digests: Mutex<ParentsDigests>,
@@ -106,6 +109,7 @@ impl LoopEnd {
             outgrown_at: Mutex::default(),
             tracks_errors,
             batches: Batches::default(),
+            turns: Turns::default(),
             topics: Mutex::default(),
             parents_digests: Mutex::default(),
             doubts: Shared::default(),
@@ -156,6 +160,11 @@ impl LoopEnd {
 
     pub(crate) fn has_begun(&self) -> bool {
         *self.has_begun.lock()
+    }
+
+    /// Whether the next version waits for a stream's batch, or for a client.
+    pub(crate) fn waits_for_input(&self) -> bool {
+        self.batches.absent.lock().is_some() || self.turns.awaited().is_some()
     }
 
     /// Opens one version after another, up to `stop_after` if that is given.
@@ -236,13 +245,23 @@ impl LoopEnd {
         let (record, mut began) = (lease.record(), None);
         let was_replanned = record.replans.changes().last().is_some_and(|it| it.epoch + 1 == record.epoch);
         let (is_retry, has_stream) = (record.epoch > 1 && !was_replanned, submission.has_stream());
+        let has_client = submission.has_client();
         let stops = [stop_after, lease.stops_after, *lease.must_save.lock()];
         loop {
             let openable = |ledger: &mut Ledger<_, _>| {
                 ledger.openable().filter(|(version, _)| stop_after.is_none_or(|last| *version <= last))
             };
-            let (version, state) = self.ledger.wait(openable).await;
-            let must_save = has_stream || stops.contains(&Some(version)) || submission.is_outdated_in(version + 1);
+            let (version, mut state) = self.ledger.wait(openable).await;
+            // The run's first version is whole already.
+            if has_client && version > record.forked_at() + 1 {
+                self.turns.await_answer(lease, version - 1).await.apply(&mut state);
+                self.replacements.lock().apply(version, &mut state);
+                self.ledger.update(|ledger| ledger.replace_state(version, state.clone()));
+            }
+            let is_wanted_at_once =
+                has_stream || (has_client && version > record.saved_version() && lease.stops_after.is_none());
+            let must_save =
+                is_wanted_at_once || stops.contains(&Some(version)) || submission.is_outdated_in(version + 1);
             let occasion =
                 Occasion { age: began.get_or_insert_with(tokio::time::Instant::now).elapsed(), must_save, is_retry };
             if let Err(fault) = self.open(executor, lease, submission, (version, occasion), &state).await {
@@ -303,10 +322,11 @@ impl LoopEnd {
         let mut hindrance = self.hindrances.lock().worst(record.reached_version());
         let pause = hindrance.take_if(|it| it.is_pause).map(|it| it.reason).or(self.unrefreshed.lock().clone());
         let obstacle = self.obstacles.lock().values().next().cloned();
-        match obstacle.or(one_machine).or(self.batches.log.obstacle()).or(pause) {
+        match obstacle.or(one_machine).or(self.batches.log.obstacle()).or(pause).or(self.turns.obstacle()) {
             Some(obstacle) => record.report(Phase::Paused, Some(obstacle)),
             None => {
-                let awaited = self.awaited.lock().clone();
+                let client = self.turns.awaited().filter(|&iteration| record.answers.newest() < iteration);
+                let awaited = self.awaited.lock().clone().or(client.map(|iteration| awaiting_client(iteration, "")));
                 let phase = if awaited.is_some() { Phase::Running } else { record.retry_status.phase() };
                 let mut reason = hindrance.map(|it| it.reason).or(awaited).or(record.retry_status.reason());
                 if *self.is_replaying.lock() {

@@ -195,7 +195,7 @@ pub(crate) async fn review(
 
 async fn holds(service: &CoordinatorService, record: &mut RunRecord, condition: &Condition) -> bool {
     match (condition, service.submission_at(record, record.reached_version() + 1).await) {
-        (Condition::Halted | Condition::Copy, _) | (_, Err(_)) => false,
+        (Condition::Halted | Condition::Copy | Condition::Answer, _) | (_, Err(_)) => false,
         (Condition::Input, _) => true,
         (Condition::Room(shortfall), Ok(submission)) => has_more_room(service, record, &submission, shortfall).await,
         (&Condition::Batch { input, version }, Ok(submission)) => {

@@ -44,6 +44,9 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
             moves.truncate(PACE_LOOKS);
             moves.push_front(newest);
         }
+        if loop_end.turns.awaited().is_some() {
+            newest.0 = Instant::now();
+        }
         let preparing = if executor.is_prepared() { Duration::ZERO } else { guess.preparing };
         let work = Work {
             preparing: preparing.max(newest.0.elapsed() * threads as u32 / STANDSTILL_DIVISOR),

@@ -104,9 +104,10 @@ impl<'a> Saver<'a> {
     }
 
     /// Returns when the run has ended, what was lost has been saved again, or a file of the checkpoint is out of reach.
-    pub async fn run(mut self) -> Result<(), Deposed> {
+    /// If the loop `waits_for_saving`, there is no gap between checkpoints.
+    pub async fn run(mut self, waits_for_saving: bool) -> Result<(), Deposed> {
         let ledger = &self.loop_end.ledger;
-        if self.lease.record().saved.is_none() {
+        if self.lease.record().saved.is_none() && !waits_for_saving {
             let _ = timeout(CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
         }
         loop {
@@ -127,6 +128,9 @@ impl<'a> Saver<'a> {
                 return Ok(());
             }
             ledger.update(Ledger::saved);
+            if waits_for_saving {
+                continue;
+            }
             let gap = CHECKPOINT_GAP.max(CHECKPOINT_GAP_PER_RUN * self.lease.reservation.admitted() as u32);
             let _ = timeout(gap, ledger.until(Ledger::is_ending)).await;
             if let Some(more) =

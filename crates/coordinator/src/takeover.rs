@@ -35,6 +35,8 @@ struct Task {
     /// Something has happened since the record was read, so it must be read again before the task ends.
     is_asked_again: bool,
     offer: Option<Offer>,
+    /// A client has answered, and the epoch has yet to read that.
+    is_answered: bool,
 }
 
 impl CoordinatorTasks {
@@ -46,6 +48,15 @@ impl CoordinatorTasks {
     /// Waits for as long as this worker sees to the run, and so reads its record now and then.
     pub async fn until_ended(&self, id: &str) {
         self.tasks.until(|tasks| !tasks.contains_key(id)).await;
+    }
+
+    /// Gives whether this worker sees to the run.
+    pub(crate) fn note_answer(&self, id: &str) -> bool {
+        self.tasks.update(|tasks| tasks.get_mut(id).map(|task| task.is_answered = true).is_some())
+    }
+
+    pub(crate) async fn until_answered(&self, id: &str) {
+        self.tasks.wait(|tasks| std::mem::take(&mut tasks.get_mut(id)?.is_answered).then_some(())).await;
     }
 
     fn set_coordinating(&self, id: &str, is_coordinating: bool) {

@@ -8,6 +8,7 @@
 //! | `submit`, `capture`, `refresh` | accepting a run; reading its inputs that are not files; fixing inputs anew |
 //! | `query` | answering a query |
 //! | `sweep`, `amend` | accepting a run for each of many settings; giving a live run new rows for its state |
+//! | `turns` | asking a client for the next version of a state table, and taking its answer |
 //! | `forks/` | runs that go on from a saved version of another, and the questions that such runs answer |
 //! | `runs` | a run's status; pausing, resuming, cancelling and deleting it |
 //! | `list` | the runs, filtered and in pages |
@@ -50,6 +51,7 @@ mod sink_writers;
 mod stalls;
 mod submit;
 mod sweep;
+mod turns;
 mod workers;
 
 use std::sync::Arc;

@@ -26,9 +26,9 @@ use crate::{Worker, unavailable};
 /// A page takes no further segment once it is this large.
 pub(crate) const PAGE_BYTES: usize = 8 << 20;
 /// A client that wants to wait for longer asks again, which shows that it is still there.
-const MAX_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How often the catalog is read for a client that waits, if the coordinator cannot say when something has changed.
-const POLL: Duration = Duration::from_millis(100);
+pub(crate) const POLL: Duration = Duration::from_millis(100);
 /// A run that has just been submitted is about to get a coordinator, so at first the gap is only this part of its age.
 const POLL_AGE_DIVISOR: u32 = 3;
 const LEAST_POLL: Duration = Duration::from_millis(2);

@@ -190,7 +190,10 @@ fn stands_for(found: &RunRecord, handover: Option<Handover>, backed_up: &RunReco
     let (id, is_same) = (&found.run.id, found.facts.submission == backed_up.facts.submission);
     let is_as_new =
         handover.map_or(is_same && found.restored_at == backed_up.restored_at, |it| it.sequence >= backed_up.sequence);
-    let has_all = is_as_new && found.orders >= backed_up.orders && found.saved_version() >= backed_up.saved_version();
+    let has_all = is_as_new
+        && found.orders >= backed_up.orders
+        && found.saved_version() >= backed_up.saved_version()
+        && found.answers.newest() >= backed_up.answers.newest();
     match is_same {
         true if has_all || found.is_deleted() => Ok(!found.is_deleted()),
         true => Err(Refusal::Invalid(format!(

@@ -100,8 +100,10 @@ async fn check_request(
         return (StatusCode::FORBIDDEN, Json(json!({ "forbidden": reason }))).into_response();
     }
     let slot: &Arc<Slot> = head.extensions.get().expect("`serve` has added it");
-    let is_large =
-        matches!(head.uri.path().rsplit('/').next(), Some("runs" | "sweeps" | "fork" | "amend" | "queries" | "checks"));
+    let is_large = matches!(
+        head.uri.path().rsplit('/').next(),
+        Some("runs" | "sweeps" | "fork" | "amend" | "answer" | "queries" | "checks")
+    );
     let most_bytes = if is_large { MAX_LARGE_BODY_BYTES } else { most_bytes };
     let body = timeout(TIMEOUT, read_whole(body, slot, most_bytes)).await;
     slot.hold(0);

@@ -62,6 +62,7 @@ mod tests {
         retry_status::RetryStatus,
         stored,
         text::Text,
+        turns::{Answers, MAX_RECENT_ANSWERS, RecordedAnswer},
         view::Phase,
     };
     use crate::{
@@ -169,6 +170,10 @@ mod tests {
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 16).map(|version| (MOST - version, DIGEST)).collect(),
             amendments: Amendments { earlier: Some(DIGEST), recent: vec![amendment; MAX_RECENT_AMENDMENTS] },
+            answers: Answers {
+                earlier: Some(file),
+                recent: vec![RecordedAnswer { iteration: MOST, asked: DIGEST, rows: DIGEST }; MAX_RECENT_ANSWERS],
+            },
             refreshes: Some(file),
             held: false,
             has_priority: true,

@@ -137,6 +137,12 @@ impl<S: Clone, O> Ledger<S, O> {
         assert!(known.is_none() && version > self.opened, "version {version} of the state was made twice");
     }
 
+    /// Replaces the next version to open, which has been made.
+    pub fn replace_state(&mut self, version: Version, state: S) {
+        let known = self.states.insert(version, state);
+        assert!(known.is_some() && version == self.opened + 1, "version {version} of the state cannot be replaced");
+    }
+
     /// The state that `next` reads in iteration `version`, once it has been made.
     pub fn newest_state(&self, version: Version) -> Option<S> {
         self.states.get(&self.newest_read_by(version)).cloned()

@@ -59,6 +59,7 @@ pub mod sent_models;
 pub mod sharing;
 pub mod stored;
 pub mod text;
+pub mod turns;
 pub mod view;
 pub mod visible;
 

@@ -30,6 +30,8 @@ pub enum Condition {
     /// An input that a replay needs and no worker sees, or a fixed one that has changed under a run with a stream. Only
     /// another epoch can tell whether it is back, so that is tried ever more rarely.
     Input,
+    /// A client's [answer](crate::turns). The write that records it ends the pause.
+    Answer,
     /// A user. Its evaluation has crashed or has taken too long.
     Halted,
     /// A copy of what was saved, as that has come out differently when it was computed again.
@@ -121,7 +123,7 @@ impl RunRecord {
             Some(Condition::Room(lack)) => {
                 !lack.full_disks.is_empty() || lack.crowded.is_some() || lack.may_be_relieved_by(members, &self.workers)
             }
-            Some(Condition::Halted) => false,
+            Some(Condition::Halted | Condition::Answer) => false,
             Some(Condition::Batch { .. } | Condition::Vote { .. } | Condition::Input | Condition::Copy) | None => true,
         }
     }

@@ -29,6 +29,7 @@ use crate::{
     retry_status::RetryStatus,
     stored::{Stored, format8},
     text::{LongText, Name, Text},
+    turns::Answers,
     view::{Control, Phase, Refusal, RunStatus},
 };
 
@@ -88,6 +89,9 @@ pub struct RunRecord {
     /// The rows that users have given its state.
     #[serde(default)]
     pub amendments: Amendments,
+    /// Those that a client has given it, in place of a `next`.
+    #[serde(default)]
+    pub answers: Answers,
     /// The file with its newest [refreshes](crate::refreshes).
     #[serde(default)]
     pub refreshes: Option<FileName>,
@@ -254,6 +258,7 @@ impl RunRecord {
             oldest: None,
             batches: BTreeMap::new(),
             amendments: Amendments::default(),
+            answers: Answers::default(),
             refreshes: None,
             held: false,
             has_priority: false,
@@ -494,6 +499,7 @@ impl RunRecord {
         gist(self) == gist(other)
             && (&self.batches, &self.marked_in) == (&other.batches, &other.marked_in)
             && self.marks_known_to == other.marks_known_to
+            && self.answers == other.answers
             && are_same_orders
     }
 

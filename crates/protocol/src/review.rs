@@ -1,5 +1,7 @@
 //! What a reviewer sees of a run: its tables, a stretch of a sink's rows, and why a row is there. All of it is saved.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -17,6 +19,13 @@ pub struct Tables {
     pub steps: Vec<String>,
 }
 
+impl Tables {
+    /// The state tables that have a [`StateTable::client`], each with that.
+    pub fn of_client(&self) -> BTreeMap<String, Vec<String>> {
+        self.state.iter().filter_map(|table| Some((table.name.clone(), table.client.clone()?))).collect()
+    }
+}
+
 /// A table of the loop state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateTable {
@@ -26,6 +35,9 @@ pub struct StateTable {
     pub columns: Vec<String>,
     /// Whether it has the columns `rule_id`, `predicate` and `weight`.
     pub is_rule_set: bool,
+    /// If its next version comes from a client: the sinks which that is shown.
+    #[serde(default)]
+    pub client: Option<Vec<String>>,
 }
 
 /// A sink.

@@ -221,6 +221,12 @@ impl Workflow {
         query::with_stack_for(self.bytes, || compile::outline(&self.sections, &facts))
     }
 
+    /// If this state table's next version comes from a client: the sinks which that is shown.
+    pub fn shown_to_client(&self, table: &str) -> Option<Vec<String>> {
+        let table = self.sections.client_tables.iter().find(|it| *it.name.value == *table)?;
+        Some(table.steps.iter().map(|step| step.value.to_string()).collect())
+    }
+
     /// The names of its carried tables and its steps.
     pub fn steps(&self) -> Vec<String> {
         let tables =

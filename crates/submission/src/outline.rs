@@ -9,15 +9,20 @@ const RULE_COLUMNS: [&str; 3] = ["rule_id", "predicate", "weight"];
 
 pub(crate) fn tables(workflow: &Workflow, graph: &Graph) -> Tables {
     Tables {
-        state: graph.state.iter().map(state_table).collect(),
+        state: graph.state.iter().map(|table| state_table(workflow, table)).collect(),
         sinks: graph.released_sinks().iter().map(|table| sink(graph, table)).collect(),
         steps: workflow.steps(),
     }
 }
 
-fn state_table(table: &baton_plan::StateTable) -> StateTable {
+fn state_table(workflow: &Workflow, table: &baton_plan::StateTable) -> StateTable {
     let is_rule_set = RULE_COLUMNS.iter().all(|name| table.schema.index_of(name).is_ok());
-    StateTable { name: table.name.clone(), columns: names(&table.schema), is_rule_set }
+    StateTable {
+        name: table.name.clone(),
+        columns: names(&table.schema),
+        is_rule_set,
+        client: workflow.shown_to_client(&table.name),
+    }
 }
 
 fn sink(graph: &Graph, sink: &baton_plan::Sink) -> Sink {

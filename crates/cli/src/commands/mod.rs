@@ -9,6 +9,7 @@ pub mod demo;
 pub mod describe;
 pub mod diff;
 pub mod digest;
+pub mod drive;
 pub mod explain;
 mod fix;
 pub mod fork;

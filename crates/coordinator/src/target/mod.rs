@@ -231,7 +231,7 @@ impl Steering<'_> {
             let lasted = uneven_since.map(|since| since.elapsed()).unwrap_or_default();
             // The wait for an epoch's first batch shows nothing that other workers would shorten. And a run whose last epoch has
             // saved nothing must spend nothing on growing before this one has got somewhere.
-            let must_wait = self.loop_end.batches.absent.lock().is_some() || record.fruitless_epochs() > 1;
+            let must_wait = self.loop_end.waits_for_input() || record.fruitless_epochs() > 1;
             let iteration = iteration.filter(|_| !(complete < start.first && leavers.is_empty() && must_wait));
             let situation = Situation {
                 workers,

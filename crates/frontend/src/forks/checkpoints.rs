@@ -54,7 +54,9 @@ impl Worker {
             )),
             refusal => refusal,
         })?;
-        Ok(Checkpoint::new(&computed, &run.shape, self.newest_head(&computed).await?))
+        let mut head = self.newest_head(&computed).await?;
+        head.pending = amended_back_edge(&self.parts.store, &run.record, &head).await.map_err(out_of_reach)?;
+        Ok(Checkpoint::new(&computed, &run.shape, head))
     }
 
     async fn first_checkpoint_of(&self, run: &LoadedRun) -> Result<Checkpoint, Refusal> {
@@ -99,7 +101,7 @@ impl Worker {
         Ok(is_whole.then(|| Checkpoint::new(record, &run.shape, head)))
     }
 
-    pub(super) async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {
+    pub(crate) async fn newest_head(&self, record: &RunRecord) -> Result<Head, Refusal> {
         let began = Instant::now();
         match checkpoint_of(&self.parts.store, record).await {
             Ok(head) => Ok(head),

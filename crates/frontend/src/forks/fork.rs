@@ -16,7 +16,7 @@ use super::{
     Descent, Kinship, LoadedRun, Shape, check_state_size, checkpoints::Wanted, handover::Checkpoint,
     inherit::Offspring, not_saved, scratch::Scratch,
 };
-use crate::{Worker, lost_columns::check_queries, unavailable};
+use crate::{Worker, lost_columns::check_queries, turns::require_answer, unavailable};
 
 impl Worker {
     /// Like [`Worker::submit`], for a fork of the run with this id and `uid`. It may have to wait until the parent's carried
@@ -50,6 +50,7 @@ impl Worker {
         self.check_free(&entry, &fork.id, quote).await?;
         let parent = self.load_run(id, &mut uid).await?;
         let mut child = self.conceive_fork(&parent, &fork).await?;
+        require_answer(&parent, fork.version, |table| fork.state.contains_key(table))?;
         let graph = child.graph.clone();
         let (submission, summary, _) = &mut child.checked;
         summary.destinations.retain(|_| fork.deliver);

@@ -121,7 +121,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) async fn copy_as_named(
+    pub(crate) async fn copy_as_named(
         &self,
         (from, to): (&RunKey, &RunKey),
         files: Vec<FileName>,

@@ -117,7 +117,7 @@ impl Worker {
         let RunRecord {
             run, facts, real_places,
             // The functions below read these, each with the files that it names.
-            saved: _, oldest: _, batches: _, amendments: _, refreshes: _,
+            saved: _, oldest: _, batches: _, amendments: _, answers: _, refreshes: _,
             // The history of its id, and how it has fared.
             read_as: _, sequence: _, orders: _, first_order: _, commands: _, phase: _, reason: _, error_file: _,
             retry_status: _, held: _, has_priority: _, halt: _, usage: _, suspicion: _, pause: _, may_be_slow: _,
@@ -182,6 +182,7 @@ impl Worker {
             sweep: None,
         };
         record.amendments = amendments;
+        record.answers = self.inherit_answers(&parent.record, &record).await?;
         Ok((record, submission))
     }
 

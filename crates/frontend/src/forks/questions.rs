@@ -76,6 +76,7 @@ impl Worker {
         if !(record.base_version() + 1..=newest).contains(&version) || record.facts.stops_after.is_some() {
             return Err(not_saved(record, version));
         }
+        crate::turns::require_answer(parent, version - 1, |_| false)?;
         let owner = asker.as_deref().unwrap_or(&record.facts.owner);
         let checkpoint = async |asking: std::sync::Arc<Graph>| {
             let read = Vec::from_iter(asking.sinks.iter().flat_map(|sink| asking.carried_read_by(sink.from)));

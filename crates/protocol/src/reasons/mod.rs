@@ -103,6 +103,7 @@ impl RunRecord {
             _ if self.replay_error.is_some() => Code::VersionsOutOfReach,
             (_, Some(Condition::Room(_))) => Code::TooLittleRoom,
             (_, Some(Condition::Batch { .. })) => Code::AwaitingBatch,
+            (_, Some(Condition::Answer)) => Code::AwaitingClient,
             (_, Some(Condition::Input)) => Code::InputMissing,
             (_, Some(Condition::Halted)) => Code::Halted,
             (_, Some(Condition::Copy)) => Code::VersionsOutOfReach,

@@ -42,6 +42,8 @@ codes! {
         "It begins within seconds, or pauses with another reason.";
     AwaitingBatch = "awaiting_batch", "waiting for _SUCCESS",
         "Complete the stream's next batch. Meanwhile the run may pause, to give others its memory.";
+    AwaitingClient = "awaiting_client", "waiting for a client",
+        "[Drive it](python.md#loop-end-in-python). Meanwhile it may pause, to give others its memory.";
     AwaitingBrokers = "awaiting_brokers", "waiting for the brokers",
         "A batch of a Kafka topic is 3 s overdue. After 15 to 30 s another worker tries.";
     InputUnconfirmed = "input_unconfirmed", "too few workers confirm",

@@ -1,6 +1,7 @@
 //! The workflow file: its YAML, its sections, and the way back from a place in a query to a line of the file.
 
 mod assembled;
+mod client;
 mod delta;
 mod destination;
 mod functions;

@@ -22,15 +22,7 @@ impl Sections {
             // No file can give a table this name.
             let (name, source) = (Text::unwritten(&format!("query {number}")), Some(Text::unwritten(query)));
             self.define(Definition { is_question: true, ..Definition::new(&name, Kind::Step, source) });
-            self.sinks.push(SinkSection {
-                name: name.clone(),
-                from: name,
-                order_by: Vec::new(),
-                destination: None,
-                delta: None,
-                iceberg: None,
-                kafka: None,
-            });
+            self.sinks.push(SinkSection::plain(name));
         }
     }
 }

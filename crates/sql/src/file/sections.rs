@@ -12,6 +12,7 @@ use baton_protocol::{ENDLESS, params::Params, text::Name, view::Diagnostic};
 use super::{
     Text,
     assembled::Inclusion,
+    client::ClientTable,
     delta::DeltaSection,
     destination::DestinationSection,
     iceberg_sink::IcebergSection,
@@ -56,6 +57,7 @@ pub struct Sections {
     /// Those that are sent, and not under `models`.
     pub unlisted_models: Vec<Text>,
     pub sinks: Vec<SinkSection>,
+    pub client_tables: Vec<ClientTable>,
     /// The query whose rows take the place of the sinks.
     pub question: Option<Text>,
     /// The names of the steps that must give no row.
@@ -123,6 +125,19 @@ pub struct SinkSection {
 }
 
 impl SinkSection {
+    /// One with the name of its table.
+    pub(super) fn plain(table: Text) -> Self {
+        Self {
+            name: table.clone(),
+            from: table,
+            order_by: Vec::new(),
+            destination: None,
+            delta: None,
+            iceberg: None,
+            kafka: None,
+        }
+    }
+
     pub fn is_delivered(&self) -> bool {
         self.destination.is_some() || self.is_in_lake() || self.kafka.is_some()
     }
@@ -177,6 +192,7 @@ impl Sections {
             sections.checks.push(name.clone());
         });
         sections.each(sinks, "`sinks`", Self::read_sink);
+        sections.add_sinks_for_client();
         Ok(sections)
     }
 
@@ -216,7 +232,7 @@ impl Sections {
     fn read_state(&mut self, name: &Text, table: &Yaml) {
         let [start, next] = self.fields(Some(table), "a state table", ["start", "next"]);
         let source = self.required(name, "start", start).and_then(|start| self.query(start));
-        let feedback = next.and_then(|next| self.query(next));
+        let feedback = next.and_then(|next| self.read_next(name, next));
         self.define(Definition { feedback, ..Definition::new(name, Kind::State, source) });
     }
 

@@ -47,6 +47,7 @@ pub(super) enum Job {
     Outline(Definition),
     Predicates(NewPredicates),
     StateRows(Definition, usize, StateRows),
+    PlainRows(Bytes, u64, StateRows),
 }
 
 /// What the child tells its parent as it goes.
@@ -135,6 +136,10 @@ impl Job {
             Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
             Self::Outline(definition) => reply(definition.outline()),
             Self::StateRows(definition, table, rows) => reply(state_rows(definition, table, &rows)),
+            Self::PlainRows(columns, most_bytes, rows) => {
+                let schema = ipc::schema_of(&columns).expect("a submission has the columns of its tables");
+                reply(Ok(rows.conform(&schema, most_bytes).map(|(_, encoded)| encoded).map_err(in_short)))
+            }
             Self::Predicates(predicates) => {
                 predicates.compile();
                 reply(Ok(()))
@@ -230,7 +235,11 @@ fn state_rows(
     objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::restrict_rules(&mut graph, &definition.inputs);
     graph.predicates = Arc::new(workflow.predicates());
-    Ok(rows.check(&graph, table).map_err(|cause| format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())))
+    Ok(rows.check(&graph, table).map_err(in_short))
+}
+
+fn in_short(cause: Box<dyn std::error::Error>) -> String {
+    format!("{:.MAX_MESSAGE_BYTES$}", cause.to_string())
 }
 
 /// The analyst is waiting. Both threads count against the same limits.

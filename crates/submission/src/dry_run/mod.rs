@@ -91,7 +91,16 @@ pub(crate) fn state_rows(
     table: usize,
     rows: &GivenRows,
 ) -> Result<Result<Bytes, String>, Refusal> {
-    match run(&Job::StateRows(definition, table, rows.into()), || ()) {
+    checked_rows(&Job::StateRows(definition, table, rows.into()))
+}
+
+/// The same for a table that holds no rules, and has the `columns` of this Arrow stream.
+pub(crate) fn plain_rows(columns: Bytes, most_bytes: u64, rows: &GivenRows) -> Result<Result<Bytes, String>, Refusal> {
+    checked_rows(&Job::PlainRows(columns, most_bytes, rows.into()))
+}
+
+fn checked_rows(job: &Job) -> Result<Result<Bytes, String>, Refusal> {
+    match run(job, || ()) {
         Err(Refusal::Diagnostics(diagnostics)) => Ok(Err(diagnostics.into_iter().map(|it| it.cause).collect())),
         outcome => outcome,
     }

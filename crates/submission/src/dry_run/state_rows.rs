@@ -49,7 +49,12 @@ impl From<&GivenRows> for StateRows {
 impl StateRows {
     /// As an Arrow IPC stream with the columns of the state table at this position, and in a state's order.
     pub fn check(&self, graph: &Graph, table: usize) -> Result<Bytes> {
-        let schema = &graph.state[table].schema;
+        let (rows, encoded) = self.conform(&graph.state[table].schema, graph.max_state_bytes)?;
+        check_rules(graph, table, &rows).map(|()| encoded)
+    }
+
+    /// The same without a look at any rules in them, both decoded and encoded.
+    pub fn conform(&self, schema: &SchemaRef, limit: u64) -> Result<(RecordBatch, Bytes)> {
         let given = match self {
             Self::Arrow(base64) => ipc::decode(&BASE64_STANDARD.decode(base64)?)?,
             Self::Json(list) => from_json(list, schema)?,
@@ -67,11 +72,11 @@ impl StateRows {
             .sort(&Batch::from_arrow(&of_one_version(given, schema)?))?;
         let rows = rows.scrubbed().to_arrow(schema)?;
         let encoded = ipc::encode(schema, std::slice::from_ref(&rows))?;
-        if encoded.len() as u64 > graph.max_state_bytes {
-            let (bytes, limit) = (encoded.len(), graph.max_state_bytes);
+        if encoded.len() as u64 > limit {
+            let bytes = encoded.len();
             return Err(format!("they take {bytes} bytes, and one version of the state may take {limit}").into());
         }
-        check_rules(graph, table, &rows).map(|()| encoded)
+        Ok((rows, encoded))
     }
 }
 
