@@ -85,3 +85,5 @@ That is 6% on warm turns, which is within the noise: the guess that the calls we
 
 An independent check ran a stream for 140 s against three brokers with replicated marks. It froze and killed coordinators, cut them off from the controller, and froze and killed writers: 18 faults.
 All 469 versions were there once, and no worker died. Delivery had caught up within 3.2 s of each fault's end, but for 14 s after one broker's restart.
+
+If the only broker that a connection names is a deposed coordinator, and stays cut off, delivery can wait for as long: a new client asks it for the coordinator, and it names itself. One run stood so for over two minutes.

@@ -38,7 +38,13 @@ class BreakablePath:
     def _accept(self):
         with contextlib.suppress(OSError):
             while True:
-                near, far = self._listener.accept()[0], socket.create_connection(("127.0.0.1", self._server_port))
+                near = self._listener.accept()[0]
+                try:
+                    far = socket.create_connection(("127.0.0.1", self._server_port))
+                except OSError:
+                    # The server may come back.
+                    _close(near)
+                    continue
                 self.connections += 1
                 self._sockets.extend([near, far])
                 for way in [(near, far), (far, near)]:
