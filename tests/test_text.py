@@ -135,24 +135,26 @@ def test_only_a_reader_of_the_run_sees_the_value_in_its_error(name, fleet, tmp_p
 
 
 def test_the_message_outlasts_a_restart_and_goes_with_its_run(tmp_path):
-    def copies():
+    def copies(but=None):
         try:
             files = [file for folder in own.folder.glob("worker*") for file in folder.rglob("*") if file.is_file()]
-            return sum(CANARY.encode() in file.read_bytes() for file in files)
+            return sum(CANARY.encode() in file.read_bytes() for file in files if not (but and file.match(but)))
         except FileNotFoundError:
             return None
 
     with Cluster(tmp_path / "cluster", 3) as own:
         run = own.submit(write(tmp_path, **ERRORS["cast"][0]), tmp_path)
         reason = own.wait_for_phase(run, "failed")["reason"]
-        wait_for("three copies", lambda: copies() == 3)
+        # An idle worker writes the input's column to its cache, which may keep it for as long as the run is kept.
+        column = f"cache/*/columns/*+{run}@*"
+        wait_for("three copies", lambda: copies(but=column) == 3)
         baton("down", "--dir", own.folder)
         own.up()
         # Once another run's files are gone, the workers have looked for garbage.
         other = own.submit(write(tmp_path, **ERRORS["key"][0]), tmp_path)
         own.wait_for_phase(other, "failed")
         own.command("delete", other)
-        wait_for("the other run's files to go", lambda: copies() == 3)
+        wait_for("the other run's files to go", lambda: copies(but=column) == 3)
         assert own.status(run)["reason"] == reason
         own.command("delete", run)
         wait_for("the message to go", lambda: copies() == 0)
