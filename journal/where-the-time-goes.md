@@ -66,3 +66,7 @@ The report's "85% offered" is too high, as it counts what 400 idle workers use d
 
 `rings` saved nothing in ten epochs, where alone it saves after 27 s, and four more giants queued behind it. Even an epoch of 59 s did not finish version 0 beside the small runs, and each death or regrouping threw its shuffle away.
 About 15 medium runs were open at once, each on 110 workers, so every version of each waited for a thread that three others wanted.
+
+## After the first changes
+
+Whether shared rows pay, and what a restart now costs, depends on a real network and on machines that are really slow. About one in ten is, so the smallest fleet that surely has one is 24 machines. It reads synthetic claims, as the store is not in question.
