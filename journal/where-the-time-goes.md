@@ -70,3 +70,21 @@ About 15 medium runs were open at once, each on 110 workers, so every version of
 ## After the first changes
 
 Whether shared rows pay, and what a restart now costs, depends on a real network and on machines that are really slow. About one in ten is, so the smallest fleet that surely has one is 24 machines. It reads synthetic claims, as the store is not in question.
+
+It had 192 workers, 4.8 billion claims, no AVX-512, and commit 8f8b8996. The builds took turns on it, and [each figure is one run](../bench/results/twenty-four-machines.jsonl). Its hosts took 3 to 12%, more as time went on.
+
+| | b5b3acb8 | new | new, with shared rows |
+| --- | --- | --- | --- |
+| an iteration of `logistic`, ms | 628 | 299 | 443; 461 |
+| `calibrate`, cold, s | 29.0; 38.2 | 35.3; 36.3 | 29.2 |
+| warm | 11.5; 15.3, 20.5 | 15.8; 18.9, 19.9 | 23.7 |
+| `logistic` with a restart every 8 s: against its calm pace; the longest pause | | about 1.5; 1.8 s | |
+| an iteration of `rings`: the first ten; from the 20th on | | 3.2 s; 1.2 s | |
+
+- **[Shared rows lost](sharing-within-a-version.md), so they are off.** A restart's pause, which had been 11.7 s, is mended.
+- **Warm `calibrate` may be slower than b5b3acb8.** We suspected the stage that exchanges by machine add. Without that rule it took 26.7 and 30.0 s, so that is not it, and the fleet's own drift is larger than the difference.
+  In both builds a version passes seven exchanges between all workers, and each takes about 0.2 s: one turn of the slowest worker, whose only thread is already at a later version.
+
+## At full size again
+
+The same table for the last build, in turns with b5b3acb8. Then 1,000 workers and 25 billion claims, to see what breaks first.
