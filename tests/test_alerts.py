@@ -6,6 +6,8 @@ import os
 import re
 import signal
 import subprocess
+import sys
+from pathlib import Path
 from urllib.parse import urlencode
 
 import yaml
@@ -16,6 +18,7 @@ from harness.feed import FedRun
 from harness.postgres import reserve_port
 from harness.secured import SecuredCluster, request
 
+PROMETHEUS = Path(sys.prefix, "servers/bin/prometheus")
 RULES = (ROOT / "docs/alerts.yml").read_text()
 PANELS = json.loads((ROOT / "docs/dashboard.json").read_text())["panels"]
 
@@ -45,7 +48,7 @@ def test_the_rules_name_only_documented_metrics():
 def test_alerts_fire_for_a_slow_machine_dead_workers_a_paused_run_and_a_lost_catalog(tmp_path):
     with SecuredCluster(tmp_path, 3) as cluster, reserve_port() as reserved, Processes() as processes:
         address = f"127.0.0.1:{reserved.getsockname()[1]}"
-        command = ["prometheus", *configure(cluster, tmp_path), f"--web.listen-address={address}"]
+        command = [PROMETHEUS, *configure(cluster, tmp_path), f"--web.listen-address={address}"]
         with subprocess.Popen(command, env=processes.env) as prometheus:
 
             def firing():
