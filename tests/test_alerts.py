@@ -87,5 +87,9 @@ def test_alerts_fire_for_a_slow_machine_dead_workers_a_paused_run_and_a_lost_cat
                 run.finish()
                 os.kill(cluster.nodes("catalog")[0]["pid"], signal.SIGKILL)
                 wait_for("no quorum", lambda: "BatonNoQuorum" in (firing() or {}))
+                # Without the catalog and most workers, the last one answers no scrape.
+                for worker in cluster.nodes("worker")[1:]:
+                    os.kill(worker["pid"], signal.SIGKILL)
+                wait_for("no answer", lambda: "BatonUnwatched" in (firing() or {}))
             finally:
                 prometheus.kill()
