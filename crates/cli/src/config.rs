@@ -164,10 +164,10 @@ pub struct Config {
     #[arg(long, env = "BATON_PACE_MS", value_name = "N", help_heading = EXPERIMENTS)]
     #[arg(default_value_t = Tuning::default().pace_time.as_millis() as u64)]
     pace_ms: u64,
-    // Off by default. On one host `auto` takes logistic under wandering slowness to 0.6 to 0.8 of its time, and on a
-    // fleet with starved machines it came to 0.42 once the copies were there. It is off as both fleets were half as
-    // slow again while rows were copied, which took most of a run of 80 iterations. Turn it on for long loops over all
-    // rows, where the network is fast. See journal/sharing-within-a-version.md.
+    // Off by default. On one host `auto` takes logistic under wandering slowness to 0.6 to 0.8 of its time, and on one
+    // fleet with starved machines it came to 0.42 once the copies were there. It is off as two fleets were half as slow
+    // again over about 80 iterations, one of them also in a second run that copied little. The cause is not known. Turn
+    // it on for long loops over all rows, where you have timed a gain. See journal/sharing-within-a-version.md.
     /// When workers copy each other's rows, so that the quick can run some of the slow's: `auto` once a long loop keeps
     /// them waiting, `always`, or `never`
     #[arg(long, env = "BATON_SHARING", default_value = "never", help_heading = EXPERIMENTS)]
