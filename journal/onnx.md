@@ -35,12 +35,25 @@ The file is read by a hundred lines of our own and not by `prost`, whose structs
 ## Where it differs from ONNX Runtime
 
 - CatBoost with `boost_from_average` writes a base value for each of two classes. ONNX Runtime 1.32 adds the second's base to the first's sum: 0.722 where CatBoost says 0.145. Baton follows the specification, which agrees with CatBoost.
-- `predict` cannot fail, so that the optimizer may move it. An unknown category under `zeros=0`, or NaN at a `Binarizer`, gives NULL where the runtime fails.
+- A NULL that an operator refuses gives NULL. The runtime has no NULL.
 - NaN becomes NULL. It would sort first in a descending order, and a claim with a missing amount would top the queue.
 - It reads classifiers of doubles with a `ZipMap`, which skl2onnx writes and the runtime refuses.
 
 An independent check ran eleven pipelines of its own, with missing values and unknown categories, and found them within 1.2e-7 of the runtime. It found one wrong answer, in which Baton agreed with the runtime:
 a `CatBoostRegressor` with the Poisson or Tweedie loss exports the logarithm of what its `predict` gives, and the file does not say so. Python now refuses to send such an object, and the manual says to write `exp`.
+
+## Rows that a model refuses
+
+At first `predict` could not fail, so that the optimizer might move it, and a refused row got NULL. That was wrong: scikit-learn's default `OneHotEncoder()` refuses unknown categories,
+and `WHERE risk > cutoff` dropped 137 of 1,500 rows of a check without a word. Now four things are errors: an unknown category under `zeros=0`, NaN at a `Binarizer`,
+a position beyond a `Gather`'s list, and an integer `Div` by zero.
+
+- Only a model with such a check can fail. Its functions are called `strict_predict[...]`, which the optimizer does not know, and so treats as any that can fail. Other models have the same steps and plans as before.
+- Bounds on each value drop the checks that must hold, as for a clipped position or an imputed number. Where the bounds cannot tell, the check stays.
+- A refused row still gets NaN, and only rows with NaN are run again for the cause. The features in the message are found by walking the steps backwards. If one of them is NULL, that check gives NULL, and any other still counts.
+- `OrdinalEncoder(handle_unknown="error")` exports a default of -1, and the runtime does not fail. The file cannot be told from one that means it.
+
+CatBoost's export has one wide input and no names, so swapped arguments were accepted. Python now adds an object's names to the file's metadata. A saved file still goes by position.
 
 ## Speed
 

@@ -219,12 +219,87 @@ def test_null_is_missing_and_a_row_without_a_score_has_null():
     pipeline = make_pipeline(columns, linear_model.Ridge()).fit(rows, PROGRESS)
     model = to_onnx(pipeline, rows.dropna()[:1])
     given = pd.DataFrame(
-        {"sugar": [None, "new", "low", "low"], "sex": ["m ", "m ", "x", "m"], "age": [30, 40, 50, None]}
+        {"sugar": [None, "new", "low", "low"], "sex": ["m ", "m ", None, "m"], "age": [30, 40, 50, None]}
     )
     want = pipeline.predict(given[:2].astype({"sugar": object}).fillna(np.nan))
     got = in_baton(model, given.assign(sex=given.sex.str.strip()), "predict")
     assert got[2:] == [None, None]
     assert_near(got[:2], want)
+
+
+def with_encoder(**options):
+    columns = make_column_transformer((pre.OneHotEncoder(**options), ["sex", "age"]), remainder="passthrough")
+    rows = pd.DataFrame({"sex": pd.Series(["m", "f"] * 6, dtype=object), "age": [30, 30, 40, 40] * 3})
+    return exported(make_pipeline(columns, linear_model.LogisticRegression()), rows, np.arange(12) % 2)
+
+
+def test_an_unknown_category_is_an_error_of_the_rows_that_reach_the_call():
+    model = with_encoder()
+    table = pd.DataFrame({"id": range(5), "sex": ["m", "f", "x", None, None], "age": [30, 40, 30, 30, 77]})
+    tables = {"t": table, "kept": pd.DataFrame({"id": [0, 1, 3]})}
+
+    def rows(query):
+        return baton.sql(query, **tables, models={"m": model}).to_arrow().column(0).to_pylist()
+
+    for query, value in [
+        ("SELECT id FROM t WHERE id < 4 AND predict(m) > 0.5", "'x' as feature `sex`"),
+        ("SELECT predict_all(m) FROM t WHERE id <> 2", "77.0 as feature `age`"),
+        ("SELECT predict(m, 'y', 30)", "'y' as feature `sex`"),
+    ]:
+        with pytest.raises(baton.BatonError, match=f'`m` refuses {value}.*handle_unknown="ignore"'):
+            rows(query)
+    want = [*in_runtime(model, table[:2].astype({"sex": object}))[:, 1], np.nan]
+    for query in [
+        "SELECT predict(m) FROM t JOIN kept USING (id) ORDER BY id",
+        "SELECT p FROM (SELECT id, predict(m) AS p FROM t) JOIN kept USING (id) ORDER BY id",
+        "SELECT CASE WHEN id < 4 THEN predict(m) END FROM t WHERE id <> 2 ORDER BY id LIMIT 3",
+    ]:
+        assert_near(rows(query), want)
+    assert rows("SELECT id FROM t JOIN kept USING (id) WHERE predict(m) > 0 ORDER BY id") == [0, 1]
+    assert rows("SELECT id FROM t WHERE predict(m) > 0 AND id % 2 = 1") == [1]
+
+
+def test_other_operators_refuse_what_onnx_runtime_does():
+    whole, back = node("Cast", "x", "i", to=TensorProto.INT64), node("Cast", "q", to=TensorProto.FLOAT)
+    gather = graph(whole, node("Gather", "list i"), width=1, list=single(np.arange(3)))
+    for model, good, bad, cause in [
+        (gather, -3, "3", "Gather"),
+        (gather, 2, "-4", "Gather"),
+        (graph(whole, node("Div", "seven i", "q"), back, width=1, seven=7), 2, "0", "Div"),
+        (graph(node("Binarizer", "x", domain="ai.onnx.ml"), width=1), 2, "NaN", "Binarizer"),
+    ]:
+        with pytest.raises(baton.BatonError, match=f"refuses {bad}.* as feature `x`: its `{cause}`"):
+            baton.sql("SELECT predict(m, CAST(x AS DOUBLE)) FROM t", t=pd.DataFrame({"x": [bad]}), models={"m": model})
+        given = single(np.array([[good], [np.nan]]))
+        assert_near(in_baton(model, given, "predict"), [in_runtime(model, given[:1])[0, 0], np.nan])
+
+
+def test_only_a_model_that_can_fail_is_planned_so(tmp_path):
+    imputed = make_pipeline(impute.SimpleImputer(), pre.StandardScaler(), pre.Binarizer(), linear_model.Ridge())
+    models = {kind: exported(*KINDS[kind]) for kind in ("quantiles", "bins", "isolation", "calibrated", "powers")}
+    models |= {"imputed": exported(imputed, single(WINE), GROWER), "lenient": with_encoder(handle_unknown="ignore")}
+    (tmp_path / "t.csv").write_text("x,sex\n1,m\n")
+    for kind, model in (models | {"strict": with_encoder()}).items():
+        width = model.graph.input[0].type.tensor_type.shape.dim[1].dim_value
+        features = ", ".join(["x"] * width) if width > 1 else "sex, x"
+        (tmp_path / "m.onnx").write_bytes(model.SerializeToString())
+        workflow = {"inputs": {"t": "t.csv"}, "models": {"m": "m.onnx"}, "sinks": {"s": {"from": "s"}}}
+        workflow["steps"] = {"s": f"SELECT predict_all(m, {features}) AS p FROM t"}
+        (tmp_path / "w.yaml").write_text(json.dumps(workflow))
+        plan = subprocess.check_output([BATON, "explain", tmp_path / "w.yaml", "--data", tmp_path], text=True)
+        assert ("strict_predict_all[" if kind == "strict" else " predict_all[") in plan, kind
+
+
+def test_a_catboost_object_keeps_its_names_and_its_file_has_none(tmp_path):
+    rows = pd.DataFrame(single(WINE)).add_prefix("feature_").assign(é=0.0, unused=1.0)
+    model = boosted(catboost.CatBoostRegressor, ignored_features=["é"]).fit(rows, GROWER)
+    assert_near(in_baton(model, rows[rows.columns[::-1]], "predict"), model.predict(rows))
+    swapped = ", ".join(f'"{name}"' for name in rows.columns[[1, 0, *range(2, 15)]])
+    with pytest.raises(baton.BatonError, match="`feature_1` is feature 2 of `m`, but is given as feature 1"):
+        baton.sql(f"SELECT predict(m, {swapped}) FROM t", t=rows, models={"m": model})
+    model.save_model(str(file := tmp_path / "model.onnx"), format="onnx")
+    with pytest.raises(baton.BatonError, match="have no names"):
+        in_baton(file, rows, "predict")
 
 
 def test_no_processor_and_no_neighbour_changes_a_bit(monkeypatch):

@@ -77,7 +77,21 @@ def _of_catboost(model: Any, catboost: Any) -> bytes:
             model.save_model(path := os.path.join(folder, "model.onnx"), format="onnx")
         except catboost.CatBoostError as error:
             raise ValueError(error) from error
-        return Path(path).read_bytes()
+        contents = Path(path).read_bytes()
+    names = list(model.feature_names_ or [])
+    if names == [str(position) for position in range(len(names))]:
+        return contents
+    # The export has no names. This is one more of its `metadata_props`, which needs no `onnx` package.
+    return contents + _field(14, _field(1, b"baton.feature_names") + _field(2, json.dumps(names).encode()))
+
+
+def _field(number: int, contents: bytes) -> bytes:
+    """As Protocol Buffers write it, for a number below 16."""
+    head, length = [number << 3 | 2], len(contents)
+    while length > 127:
+        head.append(length & 127 | 128)
+        length >>= 7
+    return bytes([*head, length]) + contents
 
 
 def _of_xgboost(booster: Any, estimator: str | None) -> bytes:

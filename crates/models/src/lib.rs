@@ -27,6 +27,7 @@ use serde_json::value::RawValue;
 pub use crate::{
     choices::{Choices, Rounds, Unsettled},
     names::Unmatched,
+    program::refusals::{Refusal, Refused},
 };
 
 /// The size of the largest file that is read.
@@ -220,6 +221,24 @@ impl Forest {
     /// Whether its last output is its one score: it is the only one, or that of the second of two classes.
     pub fn has_score(&self) -> bool {
         self.outputs() == 1 || matches!(&self.library, Library::Onnx(program) if program.is_binary)
+    }
+
+    /// Whether there may be a row that it refuses. Such a row's outputs are NaN.
+    pub fn can_fail(&self) -> bool {
+        matches!(&self.library, Library::Onnx(program) if program.can_fail)
+    }
+
+    /// The first of these `rows` that it refuses, unless for a NULL. `is_null` takes a feature and a row.
+    pub fn first_refused(
+        &self,
+        columns: &[&[f64]],
+        rows: &[usize],
+        is_null: &dyn Fn(usize, usize) -> bool,
+    ) -> Option<Refused<'_>> {
+        match &self.library {
+            Library::Onnx(program) if program.can_fail => program.program().first_refused(columns, rows, is_null),
+            _ => None,
+        }
     }
 
     /// The column of a feature with [`Labels::OfProgram`].

@@ -80,10 +80,7 @@ fn by_element(call: &Call, formulas: &mut Formulas) -> Result<Option<Tensor>> {
         "Add" => (2, &plain(Add)),
         "Sub" => (2, &plain(Subtract)),
         "Mul" | "And" => (2, &plain(Multiply)),
-        "Div" if kind == Kind::Integer => (2, &|formulas, x, of| {
-            let quotient = formulas.map(Divide, x, of)?;
-            formulas.map(Truncate, &[quotient], of)
-        }),
+        "Div" if kind == Kind::Integer => (2, &|formulas, x, _| formulas.quotient(x[0], x[1])),
         "Div" => (2, &plain(Divide)),
         "Pow" => (2, &plain(Power)),
         "Or" => (2, &plain(Max)),

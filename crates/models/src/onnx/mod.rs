@@ -42,7 +42,8 @@ pub(crate) fn read(file: &[u8]) -> Result<Forest> {
     }
     let stored = stored.into_iter().map(|it| Ok((it.text(8)?, it))).collect::<Result<_>>()?;
     let mut compiler = Compiler { stored, tensors: HashMap::new(), formulas: Formulas::default() };
-    let features = compiler.features(graph)?;
+    let mut features = compiler.features(graph)?;
+    add_names(Message(file), &mut features)?;
     let (score, has_label) = score_of(graph)?;
 
     let (mut wanted, mut needed, mut chooses_class) = (HashSet::from([score]), Vec::new(), false);
@@ -67,6 +68,19 @@ pub(crate) fn read(file: &[u8]) -> Result<Forest> {
     let program = compiler.formulas.finish(&scores.values)?;
     let program = Packed::new(&program, chooses_class && scores.values.len() == 2);
     Ok(Builder::new(Library::Onnx(program.into()), features, scores.values.len(), Link::Identity)?.forest)
+}
+
+/// Baton's Python package puts those of a CatBoost model among the metadata, as its export has none.
+fn add_names(model: Message<'_>, features: &mut [Feature]) -> Result<()> {
+    for entry in model.messages(14)? {
+        if entry.message(1)?.is_some_and(|key| key.0 == b"baton.feature_names") {
+            let names = serde_json::from_str::<Vec<String>>(entry.text(2)?).ok();
+            let names = names.filter(|it| it.len() == features.len());
+            let names = names.ok_or_else(|| damaged("it has not one name for each feature"))?;
+            features.iter_mut().zip(names).for_each(|(feature, name)| feature.name = name);
+        }
+    }
+    Ok(())
 }
 
 /// The name of the only output that is no label, and whether there is a label.

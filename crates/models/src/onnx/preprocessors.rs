@@ -11,6 +11,7 @@ use crate::{
     program::{
         arithmetic::{Op, Precision::Single},
         formulas::{Formulas, Key, Value, Value::Constant},
+        refusals::Refusal,
     },
 };
 
@@ -44,7 +45,7 @@ pub(super) fn compile(call: &Call, formulas: &mut Formulas) -> Result<Option<Ten
         }
         "Binarizer" => {
             let (input, threshold) = (call.number(0)?, Constant(call.float("threshold", 0.0)?));
-            formulas.needed.extend(&input.values);
+            input.values.iter().try_for_each(|&value| formulas.need(value, Refusal::NanAtBinarizer))?;
             Tensor::zip(&[input], input.kind, |x| formulas.map(Op::Less, &[threshold, x[0]], input.kind.precision()))?
         }
         "Imputer" => impute(call, formulas)?,
@@ -84,7 +85,7 @@ fn one_hot(call: &Call, formulas: &mut Formulas) -> Result<Tensor> {
             let place = formulas.place(x[0], &keys, count as u32, input.kind.precision())?;
             if !allows_others {
                 let known = formulas.table(Key::Place(place), [vec![0.0; count], vec![f64::NAN]].concat())?;
-                formulas.needed.push(known);
+                formulas.need(known, Refusal::UnknownCategory)?;
             }
             Ok((0..count as u32).map(|code| Value::Is(place, code)).collect())
         })

@@ -6,6 +6,7 @@ use super::{
     Action, Search, Step,
     arithmetic::{Numbers, Op, Operand, Precision, Real},
     dense::Dense,
+    refusals::{Bounds, Refusal},
     trees::{Tree, Voter},
 };
 use crate::Result;
@@ -52,7 +53,9 @@ pub(crate) struct Formulas {
     pub(super) precisions: Vec<Precision>,
     pub(super) codes: HashMap<String, u32>,
     /// A row for which any of these is NaN has no outputs.
-    pub needed: Vec<Value>,
+    pub(super) needed: Vec<(Value, Refusal)>,
+    /// Those of each slot.
+    bounds: Vec<Bounds>,
     /// The steps of [`Self::spelled`].
     pub(super) spellings: Vec<usize>,
     tables: Vec<(Key, Vec<f64>)>,
@@ -82,6 +85,43 @@ impl Formulas {
         Ok(Value::Table(self.tables.len() as u32 - 1))
     }
 
+    /// Refuses the rows for which it is NaN, if there can be any.
+    pub fn need(&mut self, value: Value, refusal: Refusal) -> Result<()> {
+        if self.bounds(value)?.may_be_nan {
+            self.needed.push((value, refusal));
+        }
+        Ok(())
+    }
+
+    /// Refuses the rows for which the test of a value and a constant holds.
+    fn refuse(&mut self, test: Op, values: [Value; 2], refusal: Refusal) -> Result<()> {
+        let holds = self.map(test, &values, Precision::Double)?;
+        let marked = self.map(Op::Choose, &[holds, Value::Constant(f64::NAN), holds], Precision::Double)?;
+        self.need(marked, refusal)
+    }
+
+    fn bounds(&mut self, value: Value) -> Result<Bounds> {
+        Ok(match value {
+            Value::Constant(value) => Bounds::of(&[value]),
+            Value::Slot(slot) => self.bounds[slot as usize],
+            Value::Is(..) => Bounds::of(&[0.0, 1.0]),
+            Value::Table(table) => {
+                self.spend(self.tables[table as usize].1.len())?;
+                Bounds::of(&self.tables[table as usize].1)
+            }
+        })
+    }
+
+    /// That of integers. A division by zero is refused.
+    pub fn quotient(&mut self, dividend: Value, divisor: Value) -> Result<Value> {
+        let Bounds { least, most, .. } = self.bounds(divisor)?;
+        if (least..=most).contains(&0.0) {
+            self.refuse(Op::Equal, [divisor, Value::Constant(0.0)], Refusal::DivisionByZero)?;
+        }
+        let quotient = self.map(Op::Divide, &[dividend, divisor], Precision::Double)?;
+        self.map(Op::Truncate, &[quotient], Precision::Double)
+    }
+
     /// The slot with the place of a value among the `keys`, or else `unknown`. Of equal keys the last counts.
     pub fn place(&mut self, value: Value, keys: &[(f64, u32)], unknown: u32, precision: Precision) -> Result<u32> {
         let search = self.search(keys, unknown)?;
@@ -104,9 +144,16 @@ impl Formulas {
         self.table(key, entries)
     }
 
-    /// The entry at a position, which counts from the end if it is negative. Beyond them it is NaN.
+    /// The entry at a position, which counts from the end if it is negative. One beyond them is refused.
     pub fn entry(&mut self, position: Value, entries: &[f64]) -> Result<Value> {
         let (count, of) = (Value::Constant(entries.len() as f64), Precision::Single);
+        let (bounds, length) = (self.bounds(position)?, entries.len() as f64);
+        if bounds.least < -length {
+            self.refuse(Op::Less, [position, Value::Constant(-length)], Refusal::BeyondList)?;
+        }
+        if bounds.most >= length {
+            self.refuse(Op::AtMost, [count, position], Refusal::BeyondList)?;
+        }
         let is_negative = self.map(Op::Less, &[position, Value::Constant(0.0)], of)?;
         let from_end = self.map(Op::Add, &[position, count], of)?;
         let position = self.map(Op::Choose, &[is_negative, from_end, position], of)?;
@@ -270,6 +317,11 @@ impl Formulas {
             },
             _ => self.push(Action::Convert, vec![name[1]], 1, precision)?.start,
         };
+        if let Value::Table(table) = value {
+            let Bounds { least, most, may_be_nan } = Bounds::of(&self.tables[table as usize].1);
+            self.bounds[slot as usize] =
+                Bounds { least: precision.round(least), most: precision.round(most), may_be_nan };
+        }
         self.made.insert((name, precision), slot);
         Ok(slot)
     }
@@ -291,6 +343,8 @@ impl Formulas {
             return Err(format!("is too large: it computes over {MOST_STEPS} values for a row"));
         }
         self.precisions.resize(end, precision);
+        let bounds = Bounds::after(&action, |at| self.bounds[inputs[at.min(inputs.len() - 1)] as usize], precision);
+        self.bounds.resize(end, bounds);
         let outputs = first as u32..end as u32;
         self.steps.push(Step { action, precision, inputs, outputs: outputs.clone().collect() });
         Ok(outputs)

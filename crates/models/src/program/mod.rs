@@ -1,11 +1,13 @@
 //! A model that is more than a sum of trees, as steps over columns. See journal/onnx.md.
 //!
 //! `formulas` writes a program and `schedule` gives its values their slots. `arithmetic`, `dense` and `trees` are the steps.
+//! `refusals` finds the rows for which it fails.
 //! A row has the same operations in the same order whatever the processor and its neighbours, and so the same bits.
 
 pub(crate) mod arithmetic;
 mod dense;
 pub(crate) mod formulas;
+pub(crate) mod refusals;
 mod schedule;
 pub(crate) mod trees;
 
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     arithmetic::{Numbers, Op, Operand, Precision, Real},
     dense::Dense,
+    refusals::Check,
     trees::Trees,
 };
 
@@ -32,6 +35,9 @@ pub(crate) struct Packed {
     pub is_binary: bool,
     /// MessagePack without names, so a field can only be added at the end of its struct.
     bytes: bytes::Bytes,
+    /// Whether it has checks.
+    #[serde(default)]
+    pub can_fail: bool,
     #[serde(skip)]
     program: OnceLock<Program>,
 }
@@ -41,6 +47,7 @@ impl Packed {
         Self {
             is_binary,
             bytes: rmp_serde::to_vec(program).expect("it is plain data").into(),
+            can_fail: !program.checks.is_empty(),
             program: OnceLock::new(),
         }
     }
@@ -60,6 +67,8 @@ pub(crate) struct Program {
     outputs: Vec<u32>,
     /// All that it knows, in the order of their codes.
     texts: Vec<String>,
+    #[serde(default)]
+    checks: Vec<Check>,
     #[serde(skip)]
     codes: OnceLock<hashbrown::HashMap<String, f64>>,
 }
@@ -111,7 +120,12 @@ impl Search {
 impl Program {
     /// The outputs of each row in turn, from the `first` on.
     pub fn run(&self, columns: &[&[f64]], first: usize) -> Vec<f64> {
-        let (rows, outputs) = (columns[0].len(), &self.outputs[first..]);
+        self.values(columns, &self.outputs[first..])
+    }
+
+    /// What these slots of doubles have in the end, for each row in turn.
+    fn values(&self, columns: &[&[f64]], outputs: &[u32]) -> Vec<f64> {
+        let rows = columns[0].len();
         // Trees are larger than the cache and like many rows. All else is better off with few.
         let has_trees = self.steps.iter().any(|step| matches!(step.action, Action::Trees(_)));
         let most = (MOST_HELD / self.slots.iter().sum::<u32>() as usize).min(if has_trees { 2048 } else { 256 });

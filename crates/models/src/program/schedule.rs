@@ -6,6 +6,7 @@ use super::{
     Action, Program, Step,
     arithmetic::{Op, Precision},
     formulas::{Formulas, Value},
+    refusals::Check,
 };
 use crate::Result;
 
@@ -24,7 +25,8 @@ impl Formulas {
             self.steps[step].action = Action::Search(self.search(&keys, self.codes.len() as u32)?.into());
         }
 
-        let (needed, mut outputs) = (std::mem::take(&mut self.needed), outputs.to_vec());
+        let (needed, refusals): (Vec<_>, Vec<_>) = std::mem::take(&mut self.needed).into_iter().unzip();
+        let (count, mut outputs) = (outputs.len(), outputs.to_vec());
         if !needed.is_empty() {
             let worst = self.reduce(Op::Max, &needed, Precision::Single)?;
             let is_number = self.map(Op::Equal, &[worst, worst], Precision::Single)?;
@@ -32,6 +34,7 @@ impl Formulas {
                 *output = self.map(Op::Choose, &[is_number, *output, Value::Constant(f64::NAN)], Precision::Double)?;
             }
         }
+        outputs.extend(needed);
         let outputs = outputs.into_iter().map(|it| self.slot(it, Precision::Double)).collect::<Result<Vec<_>>>()?;
 
         let (mut readers, mut steps) = (vec![0_u32; self.precisions.len()], Vec::new());
@@ -64,8 +67,10 @@ impl Formulas {
         }
         let mut texts = vec![String::new(); self.codes.len()];
         self.codes.into_iter().for_each(|(text, code)| texts[code as usize] = text);
-        let outputs = outputs.into_iter().map(|output| shared[output as usize]).collect();
-        Ok(Program { steps, slots, outputs, texts, codes: Default::default() })
+        let mut outputs = Vec::from_iter(outputs.into_iter().map(|output| shared[output as usize]));
+        let check = |(slot, refusal)| Check { slot, refusal, features: Default::default() };
+        let checks = outputs.drain(count..).zip(refusals).map(check).collect();
+        Ok(Program { steps, slots, outputs, texts, checks, codes: Default::default() })
     }
 }
 

@@ -12,7 +12,7 @@ use datafusion_common::{Result, plan_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
 
 use super::{
-    Output, results,
+    Output, refusals, results,
     values::{ANY_INTEGER, bits_as_real, numbers, type_for},
 };
 use crate::types::type_name;
@@ -20,6 +20,7 @@ use crate::types::type_name;
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub(super) struct Predict {
     name: String,
+    model: String,
     forest: Arc<Forest>,
     output: Output,
     signature: Signature,
@@ -28,7 +29,7 @@ pub(super) struct Predict {
 impl Predict {
     pub fn new(model: &str, forest: Arc<Forest>, output: Output) -> Self {
         let (name, signature) = (output.function_of(model, &forest), Signature::user_defined(Volatility::Immutable));
-        Self { name, forest, output, signature }
+        Self { name, model: model.into(), forest, output, signature }
     }
 }
 
@@ -107,6 +108,10 @@ impl ScalarUDFImpl for Predict {
         let given = features.iter().map(|given| given.to_array(call.number_rows)).collect::<Result<Vec<_>>>()?;
         let columns = Vec::from_iter(given.iter().enumerate().map(|(at, given)| numbers(given, &self.forest, at)));
         let columns = Vec::from_iter(columns.iter().map(|column| &**column));
-        Ok(results::compute(&self.forest, self.output, count.max(0) as usize, &columns)?.into())
+        let results = results::compute(&self.forest, self.output, count.max(0) as usize, &columns)?;
+        if self.forest.can_fail() {
+            refusals::check(&self.model, &self.forest, &given, &columns, &results)?;
+        }
+        Ok(results.into())
     }
 }

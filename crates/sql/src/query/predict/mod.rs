@@ -1,9 +1,10 @@
 //! `predict(model, features...)` and its like. Each model becomes functions of its features, named by its contents.
 //!
 //! A call without features is given them when [the names](super::names) are bound. `function` checks their types,
-//! `values` makes numbers of them, and `results` runs the model.
+//! `values` makes numbers of them, `results` runs the model, and `refusals` fails for a row that it refuses.
 
 mod function;
+mod refusals;
 mod results;
 mod values;
 
@@ -20,6 +21,9 @@ use super::{bare, folded, folded_path, parts::name_as_written, path_of, quoted};
 use crate::sql_error::SqlError;
 
 pub type Models = HashMap<String, Arc<Forest>>;
+
+/// It begins the functions of a model that can fail. Only those without it are in the optimizer's list of what cannot.
+const STRICT: &str = "strict_";
 
 /// What a call asks of a model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,7 +53,7 @@ impl Output {
 
     /// What the model's own function of this name gives.
     pub fn of_bound(function: &ast::ObjectName) -> Option<Self> {
-        Self::named(folded_path(function).split_once('[')?.0)
+        Self::named(folded_path(function).split_once('[')?.0.trim_start_matches(STRICT))
     }
 
     pub fn named(function: &str) -> Option<Self> {
@@ -58,7 +62,8 @@ impl Output {
 
     /// The name of one model's own function.
     fn function_of(self, model: &str, forest: &Forest) -> String {
-        format!("{}[{model} {:032x}]", self.function(), forest.digest)
+        let prefix = if forest.can_fail() { STRICT } else { "" };
+        format!("{prefix}{}[{model} {:032x}]", self.function(), forest.digest)
     }
 }
 
