@@ -139,8 +139,10 @@ def test_why_takes_several_terms_as_the_command_does(page, cluster, tmp_path):
 
 
 def test_a_runs_duration_and_reason_fit_on_a_laptop(page, cluster, tmp_path):
-    steps = {"s": "SELECT CAST('a' || CAST($iteration AS VARCHAR) AS INTEGER) + $cutoff_cents AS n"}
-    workflow = {"params": {"cutoff_cents": 100000}, "steps": steps, "sinks": {"s": {"from": "s"}}}
+    long_name = "cents_above_which_a_claim_always_goes_to_an_investigator"
+    params = {long_name: 100000}
+    steps = {"s": f"SELECT CAST('a' || CAST($iteration AS VARCHAR) AS INTEGER) + ${long_name} AS n"}
+    workflow = {"params": params, "steps": steps, "sinks": {"s": {"from": "s"}}}
     run = submit(cluster, tmp_path, 1000, name="providers-that-bill-far-too-much", **workflow)
     cluster.wait_for_status(run, "a failure", lambda status: status["phase"] == "failed")
     page.set_viewport_size({"width": 1280, "height": 720})
