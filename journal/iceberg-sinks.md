@@ -11,7 +11,7 @@
 | **a property of the table, with a copy in each summary** | Chosen. It outlives expiry and compaction, and a person can set it. The copies are the earlier receipts that a restore needs. |
 
 A catalog can compare no property. So every commit adds a snapshot, even without rows, and asserts the branch's last one, the table's UUID, its schema and its partition spec. The mark was read with that snapshot.
-After a rollback the branch is as it was, but a late commit then has an old sequence number, which a catalog must refuse. That has not been tried.
+After a rollback the branch is as it was, but a late commit then has an old sequence number, which Java's catalog refuses.
 After an unknown outcome the mark is read again. Files stay after a 409 too, as a gateway may have sent the commit twice.
 
 ## What is the library's
@@ -30,7 +30,18 @@ The catalog chooses a new table's location, which `--allow-write` and restrictio
 - It answers 200 to making a table that exists, and making one in a missing namespace spoils that name. Baton looks for the namespace first.
 - Its buckets refuse a manifest unless the name is `UUID-mN.avro`. Baton's were first called `baton-...`, and are now known by how the UUID begins.
 
+## What an independent check found
+
+It used Java's `JdbcCatalog` behind the library's REST handlers (1.10.1), with tables in a folder, and Spark 3.5.
+
+- **Spark with Iceberg 1.9.2 could not read `_version` or `_row`,** and so no `SELECT *`. They were `DELTA_BINARY_PACKED`, as in Delta tables, which its vectorized reader lacks. They are now plain. That costs 4 bytes a row (64 MB for 51, at 3 million rows).
+- **A commit that was made, and then answered with 400, lost its files,** and with its manifest list the table. A refusal was taken as proof. Files now go only if the table, read again, lacks the snapshot. Only a mock has answered so.
+- A rollback and `REPLACE TABLE` keep the mark, so removed rows do not come again, as after Delta's `RESTORE`. The manual had not said so.
+
+These were right: filters on the bounds of every flat type; a late commit after a rollback, a replace, a new partitioning or an upgrade to version 3; merged manifests beside position deletes and a widened column;
+four streams in a table upgraded from version 1, under kills, pauses and failing commits, while Spark appended, compacted and expired.
+
 ## Not done
 
-No other catalog has been tried, nor Spark as a reader, nor a table in a folder. Speed was not measured. Partitioned tables and format version 3 wait.
+No hosted catalog has been tried. Speed was not measured. Partitioned tables and format version 3 wait.
 Nothing writes a file again that a careless removal of orphans has taken, as for [Delta](delta-sinks.md). A commit that loses to another leaves its manifests, and a catalog that answers every commit with 5xx gets new files at each retry.

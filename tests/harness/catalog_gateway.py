@@ -15,7 +15,8 @@ SECRET = "hunter2"
 
 
 class CatalogGateway:
-    """Up inside a `with` block. `fault` gets each commit, and gives None, a status, "hang_up" or "twice"."""
+    """Up inside a `with` block. `fault` gets each commit, and gives None, a status, "twice", or what follows
+    a commit that is made: "hang_up" or "refuse"."""
 
     def __init__(self, port):
         self.fault, self.tokens, self.commits = lambda _: None, set(), []
@@ -80,4 +81,4 @@ class CatalogGateway:
                 status, answer = response.status, response.read()
         if is_batons:
             self.commits.append(status)
-        return (None, b"") if fault == "hang_up" else (status, answer)
+        return {"hang_up": (None, b""), "refuse": (400, b"{}")}.get(fault, (status, answer))

@@ -8,6 +8,7 @@ import uuid
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.types import LongType
@@ -125,7 +126,15 @@ def test_values_and_their_bounds(catalog, runs, name):
     plain = {"id": 2, "tiny": -2, "yes": False, "t": "é2", "exact": Decimal("-2.5"), "x": 1.0, "day": day, "at": at}
     nested = {"list": [2, None], "s": {"a": 2, "b": ["c"]}, "m": [("k", 2)], "none": None}
     assert row == {"_run": run, "_version": 1} | plain | nested
-    [metrics] = catalog.load_table(name).inspect.files()["readable_metrics"].to_pylist()
+    table = catalog.load_table(name)
+    [file] = table.inspect.files().to_pylist()
+    metrics, group = (
+        file["readable_metrics"],
+        pq.read_metadata(table.io.new_input(file["file_path"]).open()).row_group(0),
+    )
+    # Spark reads no others with Iceberg 1.9.
+    encodings = {it for at in range(group.num_columns) for it in group.column(at).encodings}
+    assert encodings == {"PLAIN", "RLE", "RLE_DICTIONARY"}
     other = {"id": 1, "tiny": -1, "yes": True, "t": "é1", "exact": Decimal("-1.25"), "x": 0.5, "day": day, "at": at}
     for column in plain:
         bounds = [metrics[column]["lower_bound"], metrics[column]["upper_bound"]]
@@ -210,6 +219,19 @@ def test_a_lost_mark_waits(catalog, runs, name):
     runs.cluster.command("redeliver", run)
     runs.cluster.command("status", run, "--follow")
     assert ids(catalog, name) == [1, 2]
+
+
+def test_a_commit_that_is_made_and_then_refused_keeps_its_files(catalog, gateway, runs, name):
+    def refuse_rows(commit):
+        summary = commit["updates"][0]["snapshot"]["summary"]
+        return "refuse" if summary["added-records"] == "3" else None
+
+    gateway.fault = refuse_rows
+    deliver(runs, to_table(IDS, name))
+    gateway.fault = lambda _: None
+    assert ids(catalog, name) == [0, 1, 2]
+    deliver(runs, to_table("SELECT 3::BIGINT AS id", name))
+    assert ids(catalog, name) == [0, 1, 2, 3]
 
 
 def test_writers_and_commits_fail(catalog, gateway, variables, name, tmp_path):

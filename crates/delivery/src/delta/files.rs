@@ -171,7 +171,7 @@ fn write_file(request: &Request, partition: Partition, rows: &[RecordBatch]) -> 
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let table = request.iceberg_schema.as_ref().map(|it| serde_json::from_str(it).expect("it has been read as JSON"));
     let stored = table.as_ref().map_or_else(|| schema.clone(), |it| iceberg::columns::with_ids(&schema, it).into());
-    let options = ArrowWriterOptions::new().with_properties(properties()).with_skip_arrow_metadata(true);
+    let options = ArrowWriterOptions::new().with_properties(properties(table.is_some())).with_skip_arrow_metadata(true);
     let mut contents = Vec::new();
     let (mut file, factory) =
         ArrowWriter::try_new_with_options(&mut contents, stored, options)?.into_serialized_writer()?;
@@ -212,17 +212,17 @@ fn write_file(request: &Request, partition: Partition, rows: &[RecordBatch]) -> 
     Ok(Contents { partition, statistics, with_nulls })
 }
 
-fn properties() -> WriterProperties {
+fn properties(is_iceberg: bool) -> WriterProperties {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_coerce_types(true)
         .set_offset_index_disabled(true)
         .set_statistics_enabled(EnabledStatistics::Chunk);
+    // Spark's reader for Iceberg knows only plain and dictionary pages, before Iceberg 1.10.
+    let encoding = if is_iceberg { Encoding::PLAIN } else { Encoding::DELTA_BINARY_PACKED };
     for field in columns::added_fields().skip(CONSTANTS) {
         let column = || field.name().as_str().into();
-        properties = properties
-            .set_column_dictionary_enabled(column(), false)
-            .set_column_encoding(column(), Encoding::DELTA_BINARY_PACKED);
+        properties = properties.set_column_dictionary_enabled(column(), false).set_column_encoding(column(), encoding);
     }
     properties.build()
 }

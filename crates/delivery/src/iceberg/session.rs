@@ -220,10 +220,12 @@ impl TableSession {
                 // A gateway may have sent it twice, so its files stay.
                 Err(CatalogError { status: Some(409), .. }) => {}
                 Err(CatalogError { status, reason }) => {
-                    if attempt == 0 && matches!(status, Some(400 | 401 | 403 | 422)) {
+                    // A refusal may be that of a second copy, or come from a step after the commit.
+                    let is_absent = matches!(shared.read(run).await, Ok(Some(now))
+                        if now.snapshots().all(|it| it["snapshot-id"] != append.id));
+                    if is_absent && attempt == 0 && matches!(status, Some(400 | 401 | 403 | 422)) {
                         names.iter().for_each(|name| manifests.add(name));
                     }
-                    _ = shared.read(run).await;
                     return Err(RetryableFailure::Other(reason));
                 }
             }
