@@ -40,3 +40,8 @@ A worker that is stopped for 30 ms in 32 shows 13% of the median's speed. The sc
 
 A run with priority ranks as if it had a thousandth of its work left, and asks for memory at once. That is one division in the order that threads and links already follow.
 A strict class was rejected: a giant with priority would stop every run of a second for minutes, and gain next to nothing.
+
+## What an independent check found
+
+The note of a stop is written only to the worker's entry, and not to its enrolled copy. When the whole catalog restarts, `relist` puts the enrolled copy back for each worker that it has not heard, so the note is lost and that worker never retires.
+Nothing else is lost. It is open: the likely mend is for the worker that retires others to enrol a member as soon as it sees its note.

@@ -119,7 +119,8 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
                 else:
                     assert answer.status == 403 and "restricted" in answer.json["forbidden"], path
             if method == "GET":
-                assert fleet.request(method, path, colleague).status == 200, path
+                # Past the guard, a run that no client drives has no turn to show.
+                assert fleet.request(method, path, colleague).status == (400 if path.endswith("/turn") else 200), path
     for path in ("/v1/runs", "/metrics/cluster"):
         assert run.id.encode() in fleet.request("GET", path, colleague).content
     run.finish()
