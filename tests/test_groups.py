@@ -99,6 +99,7 @@ def test_no_route_shows_an_outsider_anything_of_the_run(fleet):
     sink = fleet.request("GET", f"/v1/runs/{run.id}/tables", fleet.insider).json["sinks"][0]["name"]
     colleague, namesake = fleet.token("dee", "--groups", "motor,audit"), fleet.token("ann")
     bodies = {"fork": {"id": "f", "version": 1}, "amend": {"id": "a", "table": "knob", "rows": {"json": [{"k": 1}]}}}
+    bodies["answer"] = {"iteration": 1, "digest": "0" * 64, "state": {"knob": {"json": [{"k": 1}]}}}
     for template, operations in yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())["paths"].items():
         names = {"id": run.id, "other": run.id, "sink": sink, "step": sink}
         path = re.sub(r"\{(\w+)\}", lambda part, names=names: names.get(part[1], "cancel"), template)
