@@ -35,8 +35,8 @@ def use(machines: Iterable[list[Sample]], first: float, last: float) -> str:
         for name in seconds.keys() & after.keys():
             seconds[name] += after[name] - before[name]
     seconds["network"] = max(0, seconds["busy"] - seconds["computing"] - seconds["kernel"] - seconds["store"])
-    whole = sum(seconds[name] for name in USES) or math.nan
-    return ", ".join(f"{name} {seconds[name] / whole:.0%}" for name in USES)
+    whole = sum(seconds[name] for name in USES)
+    return ", ".join(f"{name} {seconds[name] / whole:.0%}" for name in USES) if whole else "too short for two samples"
 
 
 def scanned(sample: Sample) -> float:

@@ -87,4 +87,40 @@ It had 192 workers, 4.8 billion claims, no AVX-512, and commit 8f8b8996. The bui
 
 ## At full size again
 
-The same table for the last build, in turns with b5b3acb8. Then 1,000 workers and 25 billion claims, to see what breaks first.
+The question was what these changes have done to the table above.
+Fleet J was like I, but without AVX-512, and had commit 9fd4f500. Its hosts took 2 to 5% in all, and up to half from two or three machines. C took 4.9 ns for `calibrate`, 3.9 for `logistic` and 2.5 for `rings`, in the median of nine machines.
+The download was not repeated, so its limit is I's. The builds ran new, old, new, with equal digests wherever two runs can be compared. [Each figure is one run](../bench/results/fifty-machines/fleet-j.jsonl).
+
+`calibrate`, cold: **51.6 and 66.1 s, which is 3.0 and 3.8 times the limit;** b5b3acb8 53.3 s. The table is of the slower run, as only that was recorded.
+
+| phase | limit | half of the machines had finished | 90% | the last | up to the 90%, of all cores' time | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| submitting | | 0.9 s | | | | |
+| reading and joining | 17 s | 48.1 s | 49.9 s | 50.3 s | computing 8%, kernel 11%, sending 9%, the store 17%, disk 1%, hosts 3%, **waiting for the store 51%** | They waited for others: they had 0.9 of the usual work, and were idle for over half of the time. |
+| the loop and the last row | 0.4 s | | | 66.1 s | computing 28%, kernel 8%, sending 10%, disk 1%, hosts 4%, **waiting 50%** | |
+| one iteration | 4 ms | 1,036 ms | 1,044 ms | 1,133 ms | at work on it 5%, **waiting for an earlier stage or a thread 94%** | A slower machine: one that lost 48% to its host was the busiest in half of the iterations, with 169 ms against a mean of 48. |
+
+| | limit | b5b3acb8 | new | aim |
+| --- | --- | --- | --- | --- |
+| warm `calibrate`, 400 workers, s | 0.4 | 11.9, 11.0 | **14.7, 14.5; 12.5, 14.0, 13.2** | 0.55 of the old |
+| an iteration of `logistic`, ms | 98 | 434 | **418** | 0.55 |
+| an iteration of `rings`, s: the second to the seventh; from the 20th on | 0.06 | 2.6; not run | **4.1**; 1.7 | 0.2 |
+| its bytes between machines for an iteration, GB | | 11 | 1.5 | |
+| synthetic claims on 50 workers of 8 threads: `calibrate` cold; warm, s | | 28.3; 11.7 | 23.6; **9.5** | 0.55 |
+| an iteration of `logistic` there, ms | 98 | 471 | **300** | 0.55 |
+
+**Is warm `calibrate` slower than before?** On three fleets the old build had mostly come out ahead, with the same processor time (1,650 to 1,730 s) and as many packets. But each old run had also met calmer hosts.
+So both builds were kept running side by side, on 5 billion synthetic claims, and took turns run by run. The old took 13.5, 10.7 and 12.4 s, and the new 11.3, 10.7 and 16.4, the last with a move for speed in it.
+A first turn does not count, as a third cluster was at work. We cannot tell the builds apart, and a small loss is not ruled out. A move in so short a run seems to cost more than it gains.
+
+## What stands in the way
+
+1. **`calibrate`'s loop does not depend on its rows.** Half of the claims took the same 0.1 s an iteration. That is the fixed cost of a version on the slowest worker: 17 stages, 56,000 packets over the fleet, and 2.8 million rows for ranking.
+   Faster programs and shared rows cannot reach that. It needs a bound from the last version's ranking, so that workers send almost no rows, and no exchange for stages that are empty. Three of its seven exchanges have none.
+2. **`logistic` goes at its slowest machine's pace:** half of the machines end after 224 ms, 90% after 316 and the last after 561, which was one machine in 88% of the iterations. Rows moved only at version 44, after which an iteration took about 340 ms.
+   Shared rows gave 185 ms on fleet I once their copies were made, but making them cost more than a run of 80 iterations gains.
+3. **`rings` sends a seventh of the bytes, and begins slower.** Its busiest worker takes 1.8 s and the mean one 0.75, much as on fleet I, and cores are idle for 53%. Combining by machine adds a stage that the slowest machine must do by itself, and two machines that lost 23 and 37% were last in every iteration.
+   That is the likely cause, and was not isolated. In this table each day has its own policies and providers, so shards by ranges of the keys would need almost no exchange, where hashes need all of it.
+4. **The load waits for a store** that has the same slow machines. This fleet cannot say what a real one would give.
+
+We did not go on to 1,000 workers. At 400 the fixed cost of a version already decides, and more workers add to it.
