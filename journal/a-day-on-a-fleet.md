@@ -151,7 +151,7 @@ On E, small runs were slow while a giant loaded, and each drain or death made it
 - **On F, epochs ended because a live worker was "gone",** seconds after its restart. A worker that learned of the new life hung up its idle link, which already led to the new process.
   A link that is held is now dialled again instead. The cause is inferred from the logs and the code.
 
-F's single runs are in [the manual](../docs/performance.md#on-a-fleet). fc3fce1 was not run there, so they settle no ratio. After a freeze, 2.3 of the 4.6 s passed before a new epoch began.
+F's single runs are [kept](../bench/results/fifty-machines/fleet-f.jsonl). fc3fce1 was not run there, so they settle no ratio. After a freeze, 2.3 of the 4.6 s passed before a new epoch began.
 
 ## What is left
 
