@@ -3,6 +3,7 @@
 import json
 import shutil
 import tempfile
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -19,6 +20,7 @@ from .lake import Lake
 from .options import Options
 
 SIDE_BY_SIDE = 6
+IDLE_S = 3
 
 
 @dataclass
@@ -40,7 +42,7 @@ def measure(options: Options) -> None:
     jobs, lake, client = schedule(options), Lake(options), Client(options, "alone")
     lake.open_for_the_day()
     client.wait_for_the_fleet()
-    repeats = Counter(jobs)
+    repeats, idle = Counter(jobs), _idle_cores(options)
     baselines: dict[Job, Baseline] = {}
     timed: dict[object, Baseline] = {}
     untimed: list[Job] = []
@@ -54,11 +56,12 @@ def measure(options: Options) -> None:
         if kind in timed:
             untimed.append(job)
         else:
-            timed[kind] = _measure_job(options, client, job, min(2, repeats[job]) if job.size == "all" else 2)
+            timed[kind] = _measure_job(options, client, job, min(2, repeats[job]) if job.size == "all" else 2, idle)
             print(f"alone: {job}:", *(f"{it:.2f} s" for it in timed[kind].seconds), flush=True)
         baselines[job] = timed[kind]
     with ThreadPoolExecutor(SIDE_BY_SIDE) as pool:
-        for job, it in zip(untimed, pool.map(lambda job: _measure_job(options, client, job, 1), untimed), strict=True):
+        answers = pool.map(lambda job: _measure_job(options, client, job, 1, idle), untimed)
+        for job, it in zip(untimed, answers, strict=True):
             baselines[job] = replace(baselines[job], digest=it.digest, has_met_the_oracle=it.has_met_the_oracle)
     (options.dir / "alone.json").write_text(json.dumps({str(job): vars(it) for job, it in baselines.items()}))
 
@@ -68,17 +71,32 @@ def read(options: Options) -> dict[Job, Baseline]:
     return {job: Baseline(**stored[str(job)]) for job in schedule(options)}
 
 
-def _measure_job(options: Options, client: Client, job: Job, times: int) -> Baseline:
+def _idle_cores(options: Options) -> float:
+    """What the workers use without any run. Of two looks the lesser counts, as a fleet that is new has more to do."""
+
+    def look() -> float:
+        began, before = time.monotonic(), gauges.read(options.hosts)
+        time.sleep(IDLE_S)
+        seconds = time.monotonic() - began
+        return gauges.workers_seconds(before, gauges.read(options.hosts)) / seconds
+
+    return min(look(), look())
+
+
+def _measure_job(options: Options, client: Client, job: Job, times: int, idle_cores: float) -> Baseline:
     baseline = Baseline(None, [], [], [])
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         for number in range(times):
-            before = gauges.read(options.hosts)
+            began, before = time.monotonic(), gauges.read(options.hosts)
             outcome = client.run(job, inspect=partial(shutil.move, dst=Path(folder, f"got-{number}")))
             if outcome.error or baseline.digest not in (None, outcome.digest):
                 raise SystemExit(outcome.error or f"WRONG ANSWER: two calm runs of {job} differ")
             baseline.digest = outcome.digest
             baseline.seconds.append(outcome.seconds)
-            baseline.processor_seconds.append(gauges.workers_seconds(before, gauges.read(options.hosts)))
+            idle_s = idle_cores * (time.monotonic() - began)
+            baseline.processor_seconds.append(
+                max(0, gauges.workers_seconds(before, gauges.read(options.hosts)) - idle_s)
+            )
             client.explain(outcome)
             baseline.parts.append(outcome.parts | {"submitting": outcome.submitting})
         if len(job.days) * (options.claims // options.days) <= options.oracle_up_to:
