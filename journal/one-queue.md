@@ -78,3 +78,12 @@ That figure is the slowest of five long runs, so three turns neither show harm n
   easier one. The fast workers are now also cut apart. Ordering the whole ring by speed would make every placement cold whenever one worker's speed changes.
 - **The order held only for threads.** Room in memory was kept by arrival, so an independent check saw a run of 0.2 s wait 93 to 159 s, for the turns
   of four endless ones. A brief run now goes first, and waits 16 to 30 s there, for the rest of one turn. Keeping room by backlog alone would starve an analyst's long run behind their own short ones.
+
+## The figures
+
+| rule | figures |
+| --- | --- |
+| one machine for a brief run | A run of under 3 s, from 16 workers on four machines, if that machine has half its width. Measured speed also counts from 16 workers on. |
+| room | A run must leave as much of a worker free as its analyst has there, up to an eighth. One that has once lacked memory beside others spills. Waiting runs get room one at a time. |
+| a turn | 30 s, or 90 s for a run that is nearly done. A run of under 3 s need wait only ten times its own length, and goes first, unless room has been kept for another for 90 s. |
+| room for answers | One analyst can fill two thirds of it, and one run a third. |

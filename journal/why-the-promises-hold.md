@@ -110,7 +110,7 @@ A worker hands no byte to a decoder before its block has matched. So no clock, m
 what a run reads, and a machine may read a copy of its own. Prepared tables and cached columns are named by the digests of
 the footers and of the columns that they were made from, so a later run finds them only if those contents are the same. Blocks of a Parquet file are left out if they belong only to columns that no
 plan of the workflow can read; a change in those is not noticed, and cannot change the answer. In S3 an object's ETag and version take the place of the digests.
-A [Delta table's](../docs/workflows.md#delta-tables) files have neither: the promise then rests on Delta's rule that no file is written twice.
+A [Delta table's](../docs/inputs.md#delta-and-iceberg-tables) files have neither: the promise then rests on Delta's rule that no file is written twice.
 
 A stream's later batch is pinned in the same way, up to 16 versions before its own, or 40 if those take under 0.1 s. Its digest is in the run's record,
 and on two machines' disks, before that version opens. An epoch that then finds other contents fails the run in that iteration.
@@ -137,7 +137,7 @@ first batch may take the submission while the others are down or still wait for 
 
 **Assumes** two things.
 
-- Nobody finds two blocks with the same digest, which is [128 bits of BLAKE3](../docs/security.md#what-runs-share).
+- Nobody finds two blocks with the same digest, which is [128 bits of BLAKE3](../docs/security.md#groups).
   An object store gives a new ETag to new contents.
 - Most reference machines do not see the same wrong files.
 
