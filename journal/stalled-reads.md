@@ -25,6 +25,9 @@ Each answer earns a twentieth of such a request (`BATON_S3_HEDGES`), and none is
 **The wrong guess.** The first draft decided once, after the first wait, and could save up four requests. Two of four runs still sat out a stall. Now it asks again after each wait, sends up to three, and can save up sixteen.
 These were changed together, so we do not know which one mattered.
 
+A second mistake was to take the first outcome, even a failure. One copy's 500 then threw away a read that was about to succeed, which failed a test on a busy host.
+Now a failure that may pass counts only when no other copy is under way. A timeout counts at once, as the others have waited nearly as long.
+
 | not built | why |
 | --- | --- |
 | A shorter timeout | It gives up a request that may be about to end, and a slow store would never answer. |

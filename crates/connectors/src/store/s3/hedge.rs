@@ -1,4 +1,4 @@
-//! Sends a read again if its answer is far later than usual, and takes whichever begins first.
+//! Sends a read again if its answer is far later than usual, and takes whichever good one begins first.
 //!
 //! A wide run makes so many requests that some always stall, and its loop waits for the last. Second requests are paid for by
 //! first ones, so a store that is slow for all gets few more. See journal/stalled-reads.md.
@@ -53,24 +53,29 @@ impl Default for Hedger {
 }
 
 impl Hedger {
-    /// Gives the first outcome of `send`. `has_room` is asked before it is called again.
-    pub async fn run<F: Future>(&self, send: impl Fn() -> F, has_room: impl Fn() -> bool) -> F::Output {
-        let (began, mut requests) = (Instant::now(), FuturesUnordered::from_iter([send()]));
+    /// Gives the first outcome of `send` that `is_final`, or else the last. `has_room` is asked before it is called again.
+    pub async fn run<F: Future>(
+        &self,
+        send: impl Fn() -> F,
+        has_room: impl Fn() -> bool,
+        is_final: impl Fn(&F::Output) -> bool,
+    ) -> F::Output {
+        let (began, mut requests, mut sent) = (Instant::now(), FuturesUnordered::from_iter([send()]), 1);
         let wait = LEAST_WAIT.max(LATE_FACTOR * self.state.lock().usual_delay);
         let outcome = loop {
             if let Ok(Some(outcome)) = timeout(wait, requests.next()).await {
-                break outcome;
-            } else if requests.len() < MOST_REQUESTS
-                && has_room()
-                && self.borrow(began.elapsed() >= STALLED_FACTOR * wait)
-            {
+                if requests.is_empty() || is_final(&outcome) {
+                    break outcome;
+                }
+            } else if sent < MOST_REQUESTS && has_room() && self.borrow(began.elapsed() >= STALLED_FACTOR * wait) {
                 requests.push(send());
+                sent += 1;
             }
         };
         let state = &mut *self.state.lock();
         if began.elapsed() > LOGGED_DELAY {
-            let (took, requests, debt, has_room) = (began.elapsed(), requests.len() + 1, state.debt, has_room());
-            tracing::debug!(?took, ?wait, requests, debt, has_room, "the store has answered late");
+            let (took, debt, has_room) = (began.elapsed(), state.debt, has_room());
+            tracing::debug!(?took, ?wait, requests = sent, debt, has_room, "the store has answered late");
         }
         state.debt = state.debt.saturating_sub(self.percent);
         // One stall must not make the next look usual.
@@ -99,10 +104,31 @@ mod tests {
         for _ in 0..1000 {
             let began = Instant::now();
             let send = || tokio::time::sleep(Duration::from_millis(delay_ms(requests.replace(requests.get() + 1))));
-            hedger.run(send, || has_room).await;
+            hedger.run(send, || has_room, |()| true).await;
             longest = longest.max(began.elapsed().as_millis());
         }
         (longest, requests.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_fails_spoils_no_other() {
+        for (answers, wanted) in [
+            ([(150, true), (0, false), (0, false)], (true, 150)),
+            ([(120, false), (30, true), (0, false)], (true, 130)),
+            ([(5000, true), (0, false), (10, true)], (true, 210)),
+            ([(900, false), (0, false), (0, false)], (false, 900)),
+            ([(10, false), (0, true), (0, true)], (false, 10)),
+        ] {
+            let (hedger, sent, began) = (Hedger { percent: 5, state: Mutex::default() }, Cell::new(0), Instant::now());
+            let send = || {
+                let (delay_ms, is_good) = answers[sent.replace(sent.get() + 1)];
+                async move {
+                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                    is_good
+                }
+            };
+            assert_eq!((hedger.run(send, || true, |is_good| *is_good).await, began.elapsed().as_millis()), wanted);
+        }
     }
 
     #[tokio::test(start_paused = true)]

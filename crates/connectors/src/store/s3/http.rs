@@ -14,7 +14,7 @@ use object_store::{
     ClientConfigKey, ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
-use reqwest::{Body, Certificate, Client, ClientBuilder, RequestBuilder, redirect::Policy};
+use reqwest::{Body, Certificate, Client, ClientBuilder, RequestBuilder, Response, redirect::Policy};
 
 use super::{hedge::Hedger, refusal::Refusal, settings::is_true, silence::Silence, window::Window};
 
@@ -84,19 +84,20 @@ impl HttpService for Service {
         let silent = || HttpError::new_boxed(HttpErrorKind::Unknown, "it has long answered no request".into());
         let silence = self.1.clone().unwrap_or_default();
         let attempt = silence.attempt().ok_or_else(silent)?;
-        let send = |request: RequestBuilder| {
+        let send = async |request: RequestBuilder| {
             REQUESTS.fetch_add(1, Relaxed);
-            request.send()
+            let answer = request.send().await;
+            let is_throttled = |it: &Response| matches!(it.status().as_u16(), 429 | 503);
+            self.2.note(answer.as_ref().map_or_else(reqwest::Error::is_timeout, is_throttled));
+            answer
         };
         let answer = match is_read {
             true => {
-                self.3.run(|| send(request.try_clone().expect("its body is no stream")), || !self.2.has_yielded()).await
+                let send_copy = || send(request.try_clone().expect("its body is no stream"));
+                self.3.run(send_copy, || !self.2.has_yielded(), is_final).await
             }
             false => send(request).await,
         };
-        self.2.note(
-            answer.as_ref().map_or_else(reqwest::Error::is_timeout, |it| matches!(it.status().as_u16(), 429 | 503)),
-        );
         let mut answer = answer.inspect_err(|_| attempt.fail()).map_err(failure)?;
         attempt.hear();
         let (status, headers) = (answer.status(), answer.headers().clone());
@@ -124,6 +125,12 @@ impl HttpService for Service {
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }
+}
+
+/// Whether another copy of the request could do no better. After a timeout, those have also waited long.
+fn is_final(answer: &reqwest::Result<Response>) -> bool {
+    let is_passing = |it: &Response| it.status().is_server_error() || matches!(it.status().as_u16(), 408 | 429);
+    answer.as_ref().map_or_else(reqwest::Error::is_timeout, |it| !is_passing(it))
 }
 
 /// `object_store` would take any other XML, such as a gateway's own page, for the last page of a listing.
