@@ -41,6 +41,7 @@ mod restraint;
 mod sandboxed;
 mod sink;
 mod sink_writer;
+mod table_schema;
 mod transaction;
 mod writable;
 

@@ -14,6 +14,7 @@ use baton_types::{convert_for_file, convert_leaves, in_delta};
 use serde_json::{Value, json};
 
 use super::Target;
+use crate::table_schema::{compare, fields, name_of};
 
 /// These ask nothing of a writer that only appends and gives every column, but for what [`check`] looks at.
 const KNOWN_FEATURES: [&str; 16] = [
@@ -116,24 +117,10 @@ pub fn check(head: &DeltaHead, target: &Target) -> Result<Vec<String>, String> {
         return cannot(format!("the property {property:.100}"));
     }
     let found: Value = serde_json::from_str(&head.schema).map_err(|_| "the table's columns cannot be read")?;
-    let (wanted, mut required) = (table_type(target), Vec::new());
-    for column in fields(&found) {
-        let name = column["name"].as_str().unwrap_or_default();
-        let Some(own) = fields(&wanted).find(|own| own["name"] == name) else {
-            return Err(format!("the table has a column `{name:.100}`, which the sink lacks"));
-        };
-        if let Some(rule) = rule_in(column) {
-            return cannot(format!("{rule} on the column `{name:.100}`"));
-        } else if without_metadata(&column["type"]) != without_metadata(&own["type"]) {
-            let [theirs, ours] =
-                [column, own].map(|it| it["type"].as_str().map_or_else(|| it["type"].to_string(), Into::into));
-            return Err(format!("the column `{name:.100}` is {theirs:.130} in the table, and {ours:.130} in the sink"));
-        }
-        required.extend((column["nullable"] == false).then(|| name.into()));
+    if let Some((rule, column)) = fields(&found).find_map(|column| Some((rule_in(column)?, column))) {
+        return cannot(format!("{rule} on the column `{:.100}`", name_of(column)));
     }
-    if let Some(own) = fields(&wanted).find(|own| fields(&found).all(|column| column["name"] != own["name"])) {
-        return Err(format!("the table lacks the column `{}`", own["name"].as_str().unwrap_or_default()));
-    }
+    let required = compare(&found, &table_type(target), |key| key != "metadata", |column| column["nullable"] == false)?;
     let [theirs, ours] = [&head.partition_by, &target.destination.partition_by];
     if theirs.len() != ours.len() || !ours.iter().all(|name| theirs.contains(name)) {
         return Err(format!(
@@ -145,10 +132,6 @@ pub fn check(head: &DeltaHead, target: &Target) -> Result<Vec<String>, String> {
     Ok(required)
 }
 
-fn fields(of_struct: &Value) -> impl Iterator<Item = &Value> {
-    of_struct["fields"].as_array().into_iter().flatten()
-}
-
 /// At any depth.
 fn rule_in(value: &Value) -> Option<&str> {
     match value {
@@ -157,18 +140,6 @@ fn rule_in(value: &Value) -> Option<&str> {
             if RULES.iter().any(|rule| key.starts_with(rule)) { Some(key.as_str()) } else { rule_in(inner) }
         }),
         _ => None,
-    }
-}
-
-fn without_metadata(value: &Value) -> Value {
-    match value {
-        Value::Array(items) => items.iter().map(without_metadata).collect(),
-        Value::Object(entries) => {
-            let kept = entries.iter().filter(|(key, _)| *key != "metadata");
-            Value::Object(kept.map(|(key, inner)| (key.clone(), without_metadata(inner))).collect())
-        }
-        Value::String(name) if name.starts_with("decimal(") => name.replace(' ', "").into(),
-        other => other.clone(),
     }
 }
 

@@ -11,7 +11,10 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::delta::statistics::ColumnStatistics;
+use crate::{
+    delta::statistics::ColumnStatistics,
+    table_schema::{compare, named},
+};
 
 /// The keys of a type's JSON that say what it holds.
 const MEANINGFUL: [&str; 9] =
@@ -41,21 +44,7 @@ pub fn creation(columns: &Fields) -> Value {
 
 /// Gives the columns of the table that may not be NULL, or else why it cannot take the sink's rows.
 pub fn check(schema: &Value, columns: &Fields) -> Result<Vec<String>, String> {
-    let (wanted, mut required) = (creation(columns), Vec::new());
-    for column in fields(schema) {
-        let name = column["name"].as_str().unwrap_or_default();
-        let own = named(&wanted, name).ok_or(format!("the table has a column `{name:.100}`, which the sink lacks"))?;
-        let [theirs, ours] = [column, own].map(|it| without_ids(&it["type"]));
-        if theirs != ours {
-            let [theirs, ours] = [theirs, ours].map(|it| it.as_str().map_or_else(|| it.to_string(), Into::into));
-            return Err(format!("the column `{name:.100}` is {theirs:.130} in the table, and {ours:.130} in the sink"));
-        }
-        required.extend((column["required"] == true).then(|| name.into()));
-    }
-    match columns.iter().find(|own| named(schema, own.name()).is_none()) {
-        Some(own) => Err(format!("the table lacks the column `{}`", own.name())),
-        None => Ok(required),
-    }
+    compare(schema, &creation(columns), |key| MEANINGFUL.contains(&key), |column| column["required"] == true)
 }
 
 /// A file's columns, with the ids that they have in a table's `schema` which has passed the [`check`].
@@ -110,26 +99,6 @@ fn binary(bound: &ArrayRef) -> Option<Vec<u8>> {
             data.buffers()[0][data.offset() * width..][..width].into()
         }
     })
-}
-
-fn fields(of_struct: &Value) -> impl Iterator<Item = &Value> {
-    of_struct["fields"].as_array().into_iter().flatten()
-}
-
-fn named<'a>(of_struct: &'a Value, name: &str) -> Option<&'a Value> {
-    fields(of_struct).find(|field| field["name"] == name)
-}
-
-fn without_ids(value: &Value) -> Value {
-    match value {
-        Value::Array(items) => items.iter().map(without_ids).collect(),
-        Value::Object(entries) => {
-            let kept = entries.iter().filter(|(key, _)| MEANINGFUL.contains(&key.as_str()));
-            Value::Object(kept.map(|(key, inner)| (key.clone(), without_ids(inner))).collect())
-        }
-        Value::String(name) if name.starts_with("decimal(") => name.replace(' ', "").into(),
-        other => other.clone(),
-    }
 }
 
 /// A type from [`in_delta`](baton_types::in_delta), with ids that follow the `last`.
