@@ -1,5 +1,9 @@
 import os
 
+# Each of these libraries would start a thread for every core, and on a busy host those spin for minutes, waiting for
+# each other. They read this when they are loaded.
+os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+
 import pytest
 
 import oracle

@@ -4,6 +4,8 @@ import re
 import signal
 import time
 
+import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 import oracle
@@ -30,6 +32,23 @@ sinks:
 """
 
 
+def check(folder, saved):
+    """Every version. There are thousands, so only the first are the oracle's, which would take minutes for all."""
+    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=3)), folder / "data", folder / "want", threads=2)
+    sales = pq.read_table(folder / "data/sales")
+    ids, shops, cents = (sales[name].to_numpy().astype(np.uint32) for name in ("id", "shop", "cents"))
+    terms = [(ids + cents * region)[shops % 7 == region] for region in range(7)]
+    want = [
+        {"_version": version, "region": region, "n": len(own), "total": int((own % (100 + version)).sum())}
+        for version in range(1, saved + 1)
+        for region, own in enumerate(terms)
+    ]
+    first, got = (oracle.read_output(folder / name) for name in ("want", "got"))
+    assert first["sinks/totals"].to_pylist() == want[: 3 * 7]
+    assert got.keys() == first.keys() and got["sinks/totals"].schema.types == first["sinks/totals"].schema.types
+    assert got["sinks/totals"].to_pylist() == want
+
+
 def test_the_heirs_read_a_lost_share_once_and_a_stand_in_copies_the_small_table(tmp_path):
     data, workflow = tmp_path / "data", tmp_path / "long.yaml"
     # Each split has two files, and a worker has fewer splits than the fleet has threads. So lost ones are halved.
@@ -50,8 +69,7 @@ def test_the_heirs_read_a_lost_share_once_and_a_stand_in_copies_the_small_table(
         fleet.command("cancel", run)
         saved = fleet.status(run)["saved_version"]
         fleet.command("results", run, "--out", tmp_path / "got", check=False)
-    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
-    oracle.compare(tmp_path / "want", tmp_path / "got")
+    check(tmp_path, saved)
 
 
 def test_a_worker_that_is_told_to_stop_and_has_nowhere_to_hand_its_rows_stays_for_a_while(tmp_path):
@@ -86,8 +104,7 @@ def test_a_rolling_restart_reads_no_row_again_and_loses_no_epoch(tmp_path, strat
         fleet.command("cancel", run)
         saved = fleet.status(run)["saved_version"]
         fleet.command("results", run, "--out", tmp_path / "got", check=False)
-    oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
-    oracle.compare(tmp_path / "want", tmp_path / "got")
+    check(tmp_path, saved)
 
 
 def test_a_worker_that_is_told_to_stop_stays_until_its_run_has_moved_on_and_joins_no_other(tmp_path):

@@ -1,6 +1,5 @@
 """A run gets past what keeps ending its epochs, and one that cannot holds no other back."""
 
-import collections
 import contextlib
 import io
 import itertools
@@ -76,11 +75,12 @@ def upload(s3, bucket, prefix):
 @contextlib.contextmanager
 def failing_objects(proxy, pattern, status=None):
     """After the submission's read of each, they get this status or no answer. Gives an event for the first."""
-    asked, has_failed, healed = collections.Counter(), threading.Event(), threading.Event()
+    earlier, has_failed, healed = len(proxy.log), threading.Event(), threading.Event()
 
     def fault(method, path):
-        asked[path] += method == "GET" and bool(re.search(pattern, path))
-        if asked[path] > 1 and not healed.is_set():
+        # A read that is answered late is sent twice, so it is the first answer that counts.
+        was_read = any(request[:2] == ("GET", path) for request in proxy.log[earlier:])
+        if re.search(pattern, path) and was_read and method == "GET" and not healed.is_set():
             has_failed.set()
             return status or (healed.wait() and None)
 
