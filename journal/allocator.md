@@ -26,6 +26,22 @@ Giving freed memory back at once (`MIMALLOC_PURGE_DELAY=0`) lowers a worker's pe
 took 15.3 CPU seconds against 12.3 (one run each, a busy host). So a worker does that only [near its budget](spilling.md).
 Otherwise it [waits ten seconds](wrong-first-guesses.md#the-operators) while it is busy.
 
+## What an idle worker holds
+
+The test that an idle worker returns to under 50 MiB failed once. Sampling showed that it had long passed only by catching a dip: a worker settled at 49 to 52 MiB, against b5b3acb8's 47, and was lower only just after it had unmapped its program.
+Our first guess was that one worker had happened to take all rows into its cache. The shares were the same in every run. A dump of mimalloc's pages gave the parts:
+
+| of 52 MiB | | change | what it gains alone |
+| --- | --- | --- | --- |
+| the program's pages, shared with other processes | 21 | none: to unmap them more often would pass the test and free nothing | |
+| its relocated constants | 5.5 | none: a fixed address would give up the randomization | |
+| the cache, and all else that is live | 11 | | |
+| files that the scrub had read whole, every two seconds | 3 | it digests a file as it reads it | 3 MiB, and a large file no longer passes through memory |
+| free blocks of 12 KiB or more, between used ones | 4.5 | a resting worker allocates them, drops their pages and frees them | 1.5 to 2 MiB; other threads' pages are out of its reach |
+| smaller ones | 4.5 | none: each holds a link to the next | |
+
+To have every thread collect its own pages gained 0.6 MiB, and was left out. The worker's own memory fell from about 30 MiB to 25. The test is unchanged.
+
 ## Is the front end worth keeping?
 
 The stacks of free blocks are 200 lines, much of it unsafe, and their gain had never been measured against plain mimalloc.

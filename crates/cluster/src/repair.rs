@@ -132,7 +132,7 @@ impl Scrub {
             if self.read_bytes >= SCRUB_BYTES {
                 return;
             }
-            self.read_bytes += store.get(&run, &file).await.map_or(0, |contents| contents.len());
+            self.read_bytes += store.scrub(&run, &file).await.unwrap_or(0);
             self.last = Some((run, file));
         }
         self.last.take_if(|_| is_end);

@@ -38,6 +38,10 @@ const DEPTH: usize = 48;
 const SPARE_BYTES: usize = 4 << 20;
 const FRUGAL_SPARE_BYTES: usize = 1 << 20;
 
+/// A free block keeps its first page, which links it to the next. So a smaller one would give back too little.
+const LEAST_TRIMMED_BYTES: usize = 3 * PAGE_BYTES;
+const TRIMMED_BYTES_OF_A_SIZE: usize = 4 << 20;
+
 /// Free memory goes back to the system after so many milliseconds. It then has to be zeroed again, and each iteration
 /// wants about as much as the one before has freed. A worker that is idle or near its budget does not wait for this.
 const PURGE_DELAY_MS: c_long = 10_000;
@@ -79,6 +83,29 @@ impl Allocator {
         with_spare(Spare::give_back_all);
         // SAFETY: it may be called at any time.
         unsafe { mi_collect(true) };
+    }
+
+    /// Also gives back the free blocks that lie between used ones, where mimalloc itself gives back only runs of
+    /// 512 KiB that are wholly free. It takes milliseconds, so it is for an idle process.
+    pub fn trim_between_blocks() {
+        Self::trim();
+        #[cfg(target_os = "linux")]
+        for layout in (0..MEDIUM_CLASSES).map(layout_of).filter(|layout| layout.size() >= LEAST_TRIMMED_BYTES) {
+            // SAFETY: nobody else has a block while it is allocated here. Only pages that are wholly within it are
+            // dropped, and it is freed once, with its layout.
+            unsafe {
+                let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+                // The free blocks come first.
+                let blocks = Vec::from_iter((0..TRIMMED_BYTES_OF_A_SIZE / layout.size()).map(|_| HEAP.alloc(layout)));
+                for block in blocks.into_iter().filter(|block| !block.is_null()) {
+                    let skipped = block.align_offset(page_bytes).min(layout.size());
+                    let bytes = (layout.size() - skipped) / page_bytes * page_bytes;
+                    libc::madvise(block.add(skipped).cast(), bytes, libc::MADV_DONTNEED);
+                    HEAP.dealloc(block, layout);
+                }
+            }
+        }
+        Self::trim();
     }
 }
 

@@ -6,6 +6,7 @@
 use std::{
     fmt,
     hash::{Hash, Hasher},
+    io,
     str::FromStr,
 };
 
@@ -29,6 +30,11 @@ impl Digest {
         let mut hasher = blake3::Hasher::new();
         pieces.into_iter().for_each(|piece| _ = hasher.update(piece.as_ref()));
         Self::first_bits(hasher.finalize())
+    }
+
+    /// The same as [`Digest::of`] all that `reader` gives, of which it holds only a little at a time.
+    pub fn of_reader(reader: impl io::Read) -> io::Result<Self> {
+        Ok(Self::first_bits(blake3::Hasher::new().update_reader(reader)?.finalize()))
     }
 
     /// The digest of a sequence. Where one part ends and the next begins matters.

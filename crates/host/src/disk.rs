@@ -13,6 +13,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use baton_digest::Digest;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
@@ -168,6 +169,10 @@ impl Disk for Folder {
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         self.at(path, |files, path| files.reads.read(path).map(Bytes::from)).await
+    }
+
+    async fn digest(&self, path: &str) -> io::Result<(Digest, usize)> {
+        self.at(path, |files, path| files.reads.digest(path)).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {

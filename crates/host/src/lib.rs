@@ -260,6 +260,10 @@ pub trait Disk: Send + Sync {
     async fn sync(&self, path: &str) -> io::Result<()>;
     /// All of a file.
     async fn read(&self, path: &str) -> io::Result<Bytes>;
+    /// A file's digest and size. A real disk never holds the file whole for this.
+    async fn digest(&self, path: &str) -> io::Result<(baton_digest::Digest, usize)> {
+        self.read(path).await.map(|contents| (baton_digest::Digest::of(&contents), contents.len()))
+    }
     /// Removes a file, if it is there. A power cut may bring it back until `sync_removals` has returned.
     async fn remove(&self, path: &str) -> io::Result<()>;
     /// Makes the removals so far survive a power cut: those of a top folder's own files, and of all the files of one

@@ -213,6 +213,13 @@ impl LocalStore {
         self.try_get(run, name).await.ok()?
     }
 
+    /// The same, but gives only its size, and keeps none of it in memory.
+    pub async fn scrub(&self, run: &RunKey, name: &FileName) -> Option<usize> {
+        let _turn = self.turns.take(path_of(run, name)).await;
+        let outcome = self.host.disk.digest(&path_of(run, name)).await;
+        self.judge(run, name, outcome.map(|(digest, bytes)| (digest == name.digest).then_some(bytes))).await.ok()?
+    }
+
     /// Whether the file is believed to be here. The disk is not asked.
     pub fn lists(&self, run: &RunKey, name: &FileName) -> bool {
         self.known.lock().standing(run, name).is_some()
@@ -328,9 +335,15 @@ impl LocalStore {
 
     /// Gives `None` if there is certainly no good copy here.
     async fn read(&self, run: &RunKey, name: &FileName) -> io::Result<Option<Bytes>> {
-        match self.host.disk.read(&path_of(run, name)).await {
-            Ok(contents) if matches_name(&contents, name) => Ok(Some(contents)),
-            Ok(_) => {
+        let outcome = self.host.disk.read(&path_of(run, name)).await;
+        self.judge(run, name, outcome.map(|contents| matches_name(&contents, name).then_some(contents))).await
+    }
+
+    /// Acts on what a read has found, which is `None` if the file does not match its name.
+    async fn judge<T>(&self, run: &RunKey, name: &FileName, found: io::Result<Option<T>>) -> io::Result<Option<T>> {
+        match found {
+            Ok(Some(good)) => Ok(Some(good)),
+            Ok(None) => {
                 tracing::warn!(file = path_of(run, name), "a checkpoint file is damaged; it will be copied again");
                 self.known.lock().lose(run, name);
                 self.unlink(run, name).await;

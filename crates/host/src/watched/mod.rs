@@ -13,6 +13,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use baton_digest::Digest;
 use baton_sandbox::Payer;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -210,6 +211,10 @@ impl Disk for Watched {
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {
         self.0.call((Kind::Read, path, 0), async |disk, path| disk.read(&path).await).await
+    }
+
+    async fn digest(&self, path: &str) -> io::Result<(Digest, usize)> {
+        self.0.call((Kind::Read, path, 0), async |disk, path| disk.digest(&path).await).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {

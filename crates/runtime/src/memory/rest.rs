@@ -32,7 +32,7 @@ pub(crate) async fn rest_when_idle(executors: Arc<Executors>) {
         rested_bytes = rested_bytes.min(resident_bytes);
         if has_been_idle && resident_bytes > rested_bytes + GROWTH_BYTES {
             Allocator::set_frugal(true);
-            Allocator::trim();
+            Allocator::trim_between_blocks();
             runtime.release_program();
             if runtime.resident_bytes().is_some_and(|bytes| bytes <= MOST_BYTES_TO_SPLIT) {
                 runtime.split_huge_pages();
