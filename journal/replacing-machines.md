@@ -43,5 +43,12 @@ A strict class was rejected: a giant with priority would stop every run of a sec
 
 ## What an independent check found
 
-The note of a stop is written only to the worker's entry, and not to its enrolled copy. When the whole catalog restarts, `relist` puts the enrolled copy back for each worker that it has not heard, so the note is lost and that worker never retires.
-Nothing else is lost. It is open: the likely mend is for the worker that retires others to enrol a member as soon as it sees its note.
+The note of a stop was written only to the worker's entry, and not to its enrolled copy. When the whole catalog restarted, `relist` put the enrolled copy back for each worker that it had not heard, so that worker never retired.
+
+| option | verdict |
+| --- | --- |
+| The stopping worker enrols its note | When the whole fleet stops, no batch is confirmed, and each would wait out its time. |
+| **The worker that retires others enrols each note that it sees** | It outlasts a catalog that loses its disks. By itself it leaves a gap of a second or two. |
+| **`relist` keeps a listed note of the enrolled process** | A process never takes its note back, so an old list cannot be wrong about it. That closes the gap for a catalog with its own disks. |
+
+A note is now lost only if the catalog loses its writes within those seconds. That worker needs `forget`, as one that was killed does.

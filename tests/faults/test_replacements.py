@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+
 from harness import wait_for
 from harness.client import Client
 
@@ -64,6 +66,23 @@ def test_silence_retires_nobody_and_one_that_has_retired_may_return(tmp_path):
         assert listed(staying)[dead.name] is False
         begin(fleet, [stopped])
         wait_for("it to count again", lambda: listed(staying).get(stopped.name))
+
+
+@pytest.mark.parametrize("disk", ["its own", "empty"])
+def test_the_note_of_a_stop_outlasts_the_catalog(tmp_path, disk):
+    with Fleet(tmp_path, 5, spares=1, members=1, threads=1) as fleet:
+        staying, *_, stopped, new = fleet.workers
+        stopped.stop()
+        if disk == "empty":
+            wait_for("the mirrors to have it", lambda: fleet.logged("the mirrors have what is noted"))
+        kill(fleet.members)
+        if disk == "empty":
+            fleet.members[0].wipe()
+        start(fleet.members)
+        fleet.wait_until_ready(fleet.workers[:4])
+        assert listed(staying)[stopped.name] is False, "no other has taken its place yet"
+        begin(fleet, [new])
+        wait_for("it to retire", lambda: set(listed(staying)) == {it.name for it in fleet.workers if it is not stopped})
 
 
 def test_a_worker_whose_files_have_too_few_other_machines_stays_a_member(tmp_path):

@@ -52,21 +52,26 @@ impl Cluster {
 
 /// Retires the workers that have been replaced. The first worker that answers sees to it.
 pub(crate) async fn run(cluster: Arc<Cluster>) {
-    let (fleet, mut unconfirmed) = (&cluster.fleet, BTreeSet::new());
+    let (fleet, mut unconfirmed, mut stopped) = (&cluster.fleet, BTreeSet::new(), BTreeSet::new());
     loop {
         sleep_until(fleet.tick(POLL_INTERVAL)).await;
         let members = fleet.known();
-        let mut staying = members.iter().filter(|it| stays(it) && !fleet.is_suspect(it));
-        if members.iter().any(|it| may_retire(it, usize::MAX))
-            && staying.clone().next().is_some_and(|first| first.name == fleet.me.name)
-            && let size = staying.by_ref().count()
-            && members.iter().any(|it| may_retire(it, size))
-        {
-            let _ = retire(fleet, &mut unconfirmed).await;
+        let staying = members.iter().filter(|it| stays(it) && !fleet.is_suspect(it));
+        let noted = members.iter().filter(|it| may_retire(it, usize::MAX));
+        let noted = BTreeSet::from_iter(noted.map(|it| (it.name.clone(), it.life)));
+        if !noted.is_empty() && staying.clone().next().is_some_and(|first| first.name == fleet.me.name) {
+            // A note must outlast the catalog. The worker that stops does not wait for that, as the whole fleet may be stopping.
+            unconfirmed.extend(noted.difference(&stopped).map(|(name, _)| name.clone()));
+            stopped = noted;
+            let size = staying.count();
+            if members.iter().any(|it| may_retire(it, size)) {
+                let _ = retire(fleet, &mut unconfirmed).await;
+            }
         }
         while let Some(name) = unconfirmed.first()
             && enrol(&*fleet.catalog, &cluster.registry.confirmer, name).await.is_ok()
         {
+            tracing::info!(worker = name, "the mirrors have what is noted of a worker that has stopped");
             unconfirmed.pop_first();
         }
     }

@@ -174,6 +174,9 @@ async fn relist(fleet: &Fleet, swaps: &mut Swaps<'_>, state: &State, heard: &[Me
         }
         let listed = listed.iter().find(|it| it.name == member.name);
         member.failures = listed.map(|it| it.failures).unwrap_or_default();
+        // A process never takes back the note of its stop, which may not have been enrolled yet.
+        let noted = listed.filter(|it| it.life == member.life).and_then(|it| it.retires_at_size);
+        member.retires_at_size = member.retires_at_size.or(noted);
         if listed != Some(&member) {
             swaps.put(member_key(&member.name), serde_json::to_vec(&member).expect("a member is plain data")).await?;
         }
