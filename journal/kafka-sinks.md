@@ -86,4 +86,11 @@ That is 6% on warm turns, which is within the noise: the guess that the calls we
 An independent check ran a stream for 140 s against three brokers with replicated marks. It froze and killed coordinators, cut them off from the controller, and froze and killed writers: 18 faults.
 All 469 versions were there once, and no worker died. Delivery had caught up within 3.2 s of each fault's end, but for 14 s after one broker's restart.
 
-If the only broker that a connection names is a deposed coordinator, and stays cut off, delivery can wait for as long: a new client asks it for the coordinator, and it names itself. One run stood so for over two minutes.
+If the only broker that a connection names is a deposed coordinator, and stays cut off, delivery waited for as long: a new client asks it for the coordinator, and it names itself. One run stood so for over two minutes.
+
+| option | |
+| --- | --- |
+| always begin at all brokers that were ever heard of | Each of a transaction's four clients might pick the bad one. And a name that is moved to another cluster would never be followed. |
+| **after a failure, begin at the known brokers but one, each in turn** (`detours.rs`) | The named one is left out first, so it costs one timeout. After five minutes the names count again. |
+
+A worker that has never reached a broker knows no others, so a connection should still name several.

@@ -234,6 +234,14 @@ def test_a_commit_that_is_made_and_then_refused_keeps_its_files(catalog, gateway
     assert ids(catalog, name) == [0, 1, 2, 3]
 
 
+def test_a_commit_that_the_catalog_confirms_and_drops_is_made_again(catalog, gateway, runs, name):
+    answers = [None, 200]
+    gateway.fault = lambda _: answers.pop(0) if answers else None
+    deliver(runs, to_table("SELECT 1 AS id", name))
+    gateway.fault = lambda _: None
+    assert not answers and ids(catalog, name) == [1]
+
+
 def test_writers_and_commits_fail(catalog, gateway, variables, name, tmp_path):
     with Cluster(tmp_path / "cluster", 3, **variables) as cluster:
         runs, versions = SmallRuns(cluster, tmp_path), itertools.count(1)

@@ -19,7 +19,7 @@ use super::{
     connection::variable_of,
     native::{GLANCE, code_of},
     overheard::Overheard,
-    producer::{GroupOffset, ProducerError, client, explain},
+    producer::{GroupOffset, ProducerError, blame_brokers, client, explain},
     retries::is_passing,
 };
 
@@ -31,6 +31,7 @@ const ATTEMPT: Duration = Duration::from_secs(2);
 pub struct GroupReader {
     client: ManuallyDrop<BaseConsumer<Overheard>>,
     variable: String,
+    made_at: Instant,
 }
 
 impl GroupReader {
@@ -60,17 +61,14 @@ impl GroupReader {
             }
             std::thread::sleep(5 * GLANCE);
         }
-        Err(ProducerError::Other(format!(
-            "the brokers in {} disagree on a group's coordinator",
-            variable_of(connection)
-        )))
+        Err(ProducerError::Other(blame_brokers(&variable_of(connection), began, "disagree on a group's coordinator")))
     }
 
     fn with(connection: &str, group: &str, setting: Option<(&str, &str)>) -> Result<Self, ProducerError> {
-        let variable = variable_of(connection);
+        let (variable, made_at) = (variable_of(connection), Instant::now());
         let fixed = [("group.id", group), ("isolation.level", "read_uncommitted"), ("enable.auto.commit", "false")];
         let fixed = Vec::from_iter(fixed.into_iter().chain(setting));
-        Ok(Self { client: ManuallyDrop::new(client(&variable, &[], &fixed)?), variable })
+        Ok(Self { client: ManuallyDrop::new(client(&variable, &[], &fixed)?), variable, made_at })
     }
 
     /// What is committed for the topic's first partition. A coordinator that has been replaced gives what it last had.
@@ -102,7 +100,7 @@ impl GroupReader {
                     | Code::UnstableOffsetCommit
             );
             if !(is_moving || is_passing(code)) || began.elapsed() > PATIENCE {
-                return Err(explain(&self.variable, code));
+                return Err(explain(&self.variable, self.made_at, code));
             }
             std::thread::sleep(GLANCE);
         }

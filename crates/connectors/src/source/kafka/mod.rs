@@ -21,6 +21,7 @@ mod canvass;
 mod connection;
 mod continuity;
 mod cutter;
+mod detours;
 mod gaps;
 mod group;
 mod json;

@@ -18,6 +18,7 @@ use rdkafka::{
 
 use super::{
     connection::{bad_setting, connection_in, properties, variable_of},
+    detours::Detours,
     native::{GLANCE, Owned, check, code_of},
     overheard::Overheard,
 };
@@ -76,6 +77,7 @@ pub struct GroupOffset {
 pub struct Producer {
     client: ManuallyDrop<Arc<BaseProducer<Overheard>>>,
     variable: String,
+    made_at: Instant,
     is_in_transaction: bool,
 }
 
@@ -89,10 +91,11 @@ impl Producer {
             ("delivery.report.only.error", "true"),
             ("debug", "protocol"),
         ];
-        let variable = variable_of(connection);
+        let (variable, made_at) = (variable_of(connection), Instant::now());
         Ok(Self {
             client: ManuallyDrop::new(Arc::new(client(&variable, &TUNING, &fixed)?)),
             variable,
+            made_at,
             is_in_transaction: false,
         })
     }
@@ -103,6 +106,7 @@ impl Producer {
         loop {
             let found = self.client.client().fetch_metadata(Some(topic), PATIENCE / 3).map_err(code_of);
             let reached = found.and_then(|found| {
+                self.learn(found.brokers().iter().map(|it| format!("{}:{}", it.host(), it.port())).collect());
                 let described = found.topics().first().ok_or(Code::BadMessage)?;
                 described.error().map_or(Ok(()), check)?;
                 let mut ends = TopicPartitionList::new();
@@ -209,6 +213,11 @@ impl Producer {
         self.await_queue(0).is_ok() && self.client.context().notes().unanswered_ends == 0
     }
 
+    fn learn(&self, brokers: Vec<String>) {
+        let named = connection_in(&self.variable).and_then(|settings| properties(settings).last()).unwrap_or_default();
+        Detours::of(&self.variable, |detours| detours.learn(brokers, &named.1));
+    }
+
     /// Waits until at most so many messages are unacknowledged.
     fn await_queue(&self, most: i32) -> Result<()> {
         let mut last_change = (self.client.in_flight_count(), Instant::now());
@@ -245,7 +254,7 @@ impl Producer {
     fn explain(&self, code: Code) -> ProducerError {
         self.client.poll(GLANCE);
         let fatal = self.client.client().fatal_error().map(|(code, _)| code);
-        explain(&self.variable, fatal.or(self.client.context().notes().failure).unwrap_or(code))
+        explain(&self.variable, self.made_at, fatal.or(self.client.context().notes().failure).unwrap_or(code))
     }
 }
 
@@ -272,12 +281,16 @@ where
     let settings = connection_in(variable).ok_or_else(|| ProducerError::Other(format!("{variable} is not set")))?;
     let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
     let all = DEFAULTS.iter().chain(tuning).map(owned).chain(properties(settings)).chain(fixed.iter().map(owned));
+    let detour = Detours::of(variable, |detours| detours.brokers(Instant::now()));
+    let all = all.chain(detour.map(|brokers| ("bootstrap.servers".into(), brokers)));
     let client =
         ClientConfig::from_iter(all).set_log_level(RDKafkaLogLevel::Debug).create_with_context(Overheard::default());
     client.map_err(|error| ProducerError::Other(bad_setting(variable, settings, error)))
 }
 
-pub(super) fn explain(variable: &str, code: Code) -> ProducerError {
+/// The failure of a client that was `made_at` that time. If other brokers might do better, the next begins at those.
+pub(super) fn explain(variable: &str, made_at: Instant, code: Code) -> ProducerError {
+    let blame_brokers = |how: &str| blame_brokers(variable, made_at, how);
     ProducerError::Other(match code {
         Code::Fenced | Code::ProducerFenced | Code::InvalidProducerEpoch => return ProducerError::Fenced,
         Code::Authentication => format!("the brokers refuse the login in {variable}"),
@@ -295,10 +308,15 @@ pub(super) fn explain(variable: &str, code: Code) -> ProducerError {
         ),
         Code::InvalidRecord => "the topic refuses a message, as a compacted one does if there is no key".into(),
         Code::OperationTimedOut | Code::TimedOutQueue | Code::BrokerTransportFailure | Code::AllBrokersDown => {
-            format!("the brokers in {variable} do not answer")
+            blame_brokers("do not answer")
         }
-        other => format!("the brokers in {variable} have failed: {other}"),
+        other => blame_brokers(&format!("have failed: {other}")),
     })
+}
+
+pub(super) fn blame_brokers(variable: &str, made_at: Instant, how: &str) -> String {
+    Detours::of(variable, |detours| detours.note_failure(made_at, Instant::now()));
+    format!("the brokers in {variable} {how}")
 }
 
 fn c_string(name: &str) -> CString {
