@@ -40,7 +40,7 @@ The file is read by a hundred lines of our own and not by `prost`, whose structs
 - It reads classifiers of doubles with a `ZipMap`, which skl2onnx writes and the runtime refuses.
 
 An independent check ran eleven pipelines of its own, with missing values and unknown categories, and found them within 1.2e-7 of the runtime. It found one wrong answer, in which Baton agreed with the runtime:
-a `CatBoostRegressor` with the Poisson or Tweedie loss exports the logarithm of what its `predict` gives, and the file does not say so. Python now refuses to send such an object, and the manual says to write `exp`.
+a `CatBoostRegressor` with the Poisson or Tweedie loss exports the logarithm of what its `predict` gives, and we first thought that the file does not say so. It does: CatBoost's `params` are among its metadata. Applying `exp` would differ from the runtime in silence, as leaving it out does from CatBoost. So a call of such a model is refused unless it is inside `exp`.
 
 ## Rows that a model refuses
 
@@ -51,9 +51,10 @@ a position beyond a `Gather`'s list, and an integer `Div` by zero.
 - Only a model with such a check can fail. Its functions are called `strict_predict[...]`, which the optimizer does not know, and so treats as any that can fail. Other models have the same steps and plans as before.
 - Bounds on each value drop the checks that must hold, as for a clipped position or an imputed number. Where the bounds cannot tell, the check stays.
 - A refused row still gets NaN, and only rows with NaN are run again for the cause. The features in the message are found by walking the steps backwards. If one of them is NULL, that check gives NULL, and any other still counts.
-- `OrdinalEncoder(handle_unknown="error")` exports a default of -1, and the runtime does not fail. The file cannot be told from one that means it.
+- For an unknown category of `OrdinalEncoder(handle_unknown="error")` the runtime gives -1. We first thought that the file cannot be told from one with `unknown_value=-1`, but only that one has the default written out.
+  So a `LabelEncoder` without one refuses too. That includes `unknown_value=0`, which the exporter drops. Categories that are doubles are exported as a binary search, with the same bytes for both settings.
 
-CatBoost's export has one wide input and no names, so swapped arguments were accepted. Python now adds an object's names to the file's metadata. A saved file still goes by position.
+CatBoost's export has one wide input and no names, so swapped arguments were accepted. Python now adds an object's names to the file's metadata. A saved file has them nowhere, also not among its `params`, and goes by position.
 
 ## Speed
 

@@ -202,13 +202,17 @@ def test_catboost_with_a_bias_gives_what_catboost_does():
 
 
 @pytest.mark.parametrize("loss", ["Poisson", "Tweedie:variance_power=1.5"])
-def test_catboost_is_not_sent_if_its_export_would_predict_something_else(loss, tmp_path):
+def test_catboosts_logarithm_is_not_taken_for_its_prediction(loss, tmp_path):
     rows = single(DIABETES)
     model = boosted(catboost.CatBoostRegressor, loss_function=loss).fit(rows, PROGRESS / 100)
-    with pytest.raises(baton.BatonError, match="logarithm"):
-        in_baton(model, rows, "predict")
     model.save_model(str(file := tmp_path / "model.onnx"), format="onnx")
-    assert_near(np.exp(in_baton(file, rows, "predict")), model.predict(rows))
+    table = pd.DataFrame(rows).add_prefix("c")
+    query = f"SELECT exp(predict(m, {', '.join(table)})) FROM t ORDER BY id"
+    for given, function in [(model, "predict"), (file, "predict"), (file, "predict_all")]:
+        with pytest.raises(baton.BatonError, match=r"(?s)logarithm.*exp\(predict\(m"):
+            in_baton(given, rows, function)
+        got = baton.sql(query, t=table.assign(id=range(len(rows))), models={"m": given})
+        assert_near(got.to_arrow().column(0).to_pylist(), model.predict(rows))
 
 
 def test_null_is_missing_and_a_row_without_a_score_has_null():
@@ -257,6 +261,18 @@ def test_an_unknown_category_is_an_error_of_the_rows_that_reach_the_call():
         assert_near(rows(query), want)
     assert rows("SELECT id FROM t JOIN kept USING (id) WHERE predict(m) > 0 ORDER BY id") == [0, 1]
     assert rows("SELECT id FROM t WHERE predict(m) > 0 AND id % 2 = 1") == [1]
+
+
+@pytest.mark.parametrize(("column", "unknown"), [("sex", "x"), ("age", 177), ("Body Mass", 0.5)])
+def test_an_ordinal_encoder_refuses_an_unknown_category_unless_it_has_a_code_for_that(column, unknown):
+    known = PATIENTS[[column]].dropna()
+    given = pd.DataFrame({column: [known[column].iloc[0], unknown]}).astype(known.dtypes)
+    encoders = pre.OrdinalEncoder(), pre.OrdinalEncoder(handle_unknown="use_encoded_value", unknown_value=-1)
+    strict, lenient = (make_pipeline(it, linear_model.Ridge()).fit(known, PROGRESS[known.index]) for it in encoders)
+    assert_near(in_baton(to_onnx(lenient, known[:1]), given, "predict"), lenient.predict(given))
+    assert_near(in_baton(to_onnx(strict, known[:1]), known, "predict"), strict.predict(known))
+    with pytest.raises(baton.BatonError, match=f"refuses '?{unknown}.*does not know.*use_encoded_value"):
+        in_baton(to_onnx(strict, known[:1]), given, "predict")
 
 
 def test_other_operators_refuse_what_onnx_runtime_does():

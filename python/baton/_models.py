@@ -66,12 +66,6 @@ def _contents(model: Any) -> bytes:
 
 
 def _of_catboost(model: Any, catboost: Any) -> bytes:
-    loss = model.get_all_params().get("loss_function", "") if model.is_fitted() else ""
-    if isinstance(model, catboost.CatBoostRegressor) and loss.startswith(("Poisson", "Tweedie")):
-        raise ValueError(
-            f"with the loss {loss}, CatBoost exports the logarithm of its prediction;"
-            ' send the file of `save_model(format="onnx")`, and write `exp(predict(...))`'
-        )
     with tempfile.TemporaryDirectory() as folder:
         try:
             model.save_model(path := os.path.join(folder, "model.onnx"), format="onnx")

@@ -223,6 +223,11 @@ impl Forest {
         self.outputs() == 1 || matches!(&self.library, Library::Onnx(program) if program.is_binary)
     }
 
+    /// Whether its output is the logarithm of what its library predicts.
+    pub fn is_logarithm(&self) -> bool {
+        matches!(&self.library, Library::Onnx(program) if program.is_logarithm)
+    }
+
     /// Whether there may be a row that it refuses. Such a row's outputs are NaN.
     pub fn can_fail(&self) -> bool {
         matches!(&self.library, Library::Onnx(program) if program.can_fail)

@@ -15,6 +15,8 @@ use std::{
     rc::Rc,
 };
 
+use serde::Deserialize;
+
 use self::{
     call::Call,
     tensor::{Axis, Kind, Tensor, size},
@@ -66,21 +68,42 @@ pub(crate) fn read(file: &[u8]) -> Result<Forest> {
         return Err(format!("must have from 1 to {MAX_OUTPUTS} outputs"));
     }
     let program = compiler.formulas.finish(&scores.values)?;
-    let program = Packed::new(&program, chooses_class && scores.values.len() == 2);
+    let mut program = Packed::new(&program, chooses_class && scores.values.len() == 2);
+    program.is_logarithm = is_logarithm(Message(file))?;
     Ok(Builder::new(Library::Onnx(program.into()), features, scores.values.len(), Link::Identity)?.forest)
 }
 
 /// Baton's Python package puts those of a CatBoost model among the metadata, as its export has none.
 fn add_names(model: Message<'_>, features: &mut [Feature]) -> Result<()> {
-    for entry in model.messages(14)? {
-        if entry.message(1)?.is_some_and(|key| key.0 == b"baton.feature_names") {
-            let names = serde_json::from_str::<Vec<String>>(entry.text(2)?).ok();
-            let names = names.filter(|it| it.len() == features.len());
-            let names = names.ok_or_else(|| damaged("it has not one name for each feature"))?;
-            features.iter_mut().zip(names).for_each(|(feature, name)| feature.name = name);
-        }
+    if let Some(names) = metadata(model, "baton.feature_names")? {
+        let names = serde_json::from_slice::<Vec<String>>(names).ok().filter(|it| it.len() == features.len());
+        let names = names.ok_or_else(|| damaged("it has not one name for each feature"))?;
+        features.iter_mut().zip(names).for_each(|(feature, name)| feature.name = name);
     }
     Ok(())
+}
+
+/// With these losses CatBoost exports its trees without the `exp` that its own `predict` applies.
+fn is_logarithm(model: Message<'_>) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct Params {
+        loss_function: Loss,
+    }
+    #[derive(Deserialize)]
+    struct Loss {
+        r#type: String,
+    }
+    let params = metadata(model, "params")?.and_then(|params| serde_json::from_slice::<Params>(params).ok());
+    Ok(params.is_some_and(|it| matches!(&*it.loss_function.r#type, "Poisson" | "Tweedie")))
+}
+
+fn metadata<'a>(model: Message<'a>, key: &str) -> Result<Option<&'a [u8]>> {
+    for entry in model.messages(14)?.into_iter().rev() {
+        if entry.message(1)?.is_some_and(|own| own.0 == key.as_bytes()) {
+            return Ok(entry.message(2)?.map(|value| value.0));
+        }
+    }
+    Ok(None)
 }
 
 /// The name of the only output that is no label, and whether there is a label.

@@ -17,6 +17,8 @@ use crate::{
 
 /// NULL is the first of these that an encoder has. They are what scikit-learn's missing texts become in a file.
 const MISSING_TEXTS: [&str; 3] = ["nan", "", "None"];
+/// The attributes of a `LabelEncoder` that say what an unknown key becomes.
+const DEFAULTS: [&str; 4] = ["default_float", "default_int64", "default_string", "default_tensor"];
 
 /// `None` if it is none of them.
 pub(super) fn compile(call: &Call, formulas: &mut Formulas) -> Result<Option<Tensor>> {
@@ -84,8 +86,7 @@ fn one_hot(call: &Call, formulas: &mut Formulas) -> Result<Tensor> {
         .along(last, &[Axis::Of(count)], |x| {
             let place = formulas.place(x[0], &keys, count as u32, input.kind.precision())?;
             if !allows_others {
-                let known = formulas.table(Key::Place(place), [vec![0.0; count], vec![f64::NAN]].concat())?;
-                formulas.need(known, Refusal::UnknownCategory)?;
+                need_known(place, count, Refusal::UnknownCategory, formulas)?;
             }
             Ok((0..count as u32).map(|code| Value::Is(place, code)).collect())
         })
@@ -121,7 +122,22 @@ fn encode(call: &Call, formulas: &mut Formulas) -> Result<Tensor> {
         (None, Kind::Integer) => defaults.1,
         (None, _) => defaults.0,
     });
-    Tensor::zip(&[input], kind, |x| formulas.look_up(x[0], &keys, &entries, input.kind.precision()))
+    // scikit-learn's encoders are exported without a default just if they refuse what they do not know.
+    let has_default = DEFAULTS.iter().any(|name| call.attribute(name).is_some());
+    Tensor::zip(&[input], kind, |x| match x[0] {
+        Value::Slot(_) if !has_default => {
+            let place = formulas.place(x[0], &keys, count as u32, input.kind.precision())?;
+            need_known(place, count, Refusal::UnknownLabel, formulas)?;
+            formulas.table(Key::Place(place), entries.clone())
+        }
+        value => formulas.look_up(value, &keys, &entries, input.kind.precision()),
+    })
+}
+
+/// Refuses the rows whose `place` is none of so many keys'.
+fn need_known(place: u32, keys: usize, refusal: Refusal, formulas: &mut Formulas) -> Result<()> {
+    let known = formulas.table(Key::Place(place), [vec![0.0; keys], vec![f64::NAN]].concat())?;
+    formulas.need(known, refusal)
 }
 
 /// The codes that stand for each, with its place.

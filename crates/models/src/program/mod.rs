@@ -38,6 +38,9 @@ pub(crate) struct Packed {
     /// Whether it has checks.
     #[serde(default)]
     pub can_fail: bool,
+    /// Whether its output is the logarithm of what its library predicts.
+    #[serde(default)]
+    pub is_logarithm: bool,
     #[serde(skip)]
     program: OnceLock<Program>,
 }
@@ -48,6 +51,7 @@ impl Packed {
             is_binary,
             bytes: rmp_serde::to_vec(program).expect("it is plain data").into(),
             can_fail: !program.checks.is_empty(),
+            is_logarithm: false,
             program: OnceLock::new(),
         }
     }

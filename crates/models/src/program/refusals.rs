@@ -20,6 +20,7 @@ pub enum Refusal {
     NanAtBinarizer,
     BeyondList,
     DivisionByZero,
+    UnknownLabel,
 }
 
 /// A row that a model refuses.

@@ -87,7 +87,10 @@ pub fn bound_model<'a>(function: &ast::ObjectName, models: &'a Models) -> Option
 /// Has each call name its model's own function, and gives those.
 pub fn bind_models(query: &mut ast::Query, models: &Models) -> Result<Vec<Arc<ScalarUDF>>, Vec<SqlError>> {
     if !models.is_empty() {
-        query.visit(&mut Binding(models)).break_value().map_or(Ok(()), |sql_error| Err(vec![sql_error]))?;
+        query
+            .visit(&mut Binding { models, exponentials: 0 })
+            .break_value()
+            .map_or(Ok(()), |sql_error| Err(vec![sql_error]))?;
     }
     let functions = |(model, forest): (&String, &Arc<Forest>)| {
         Output::ALL.map(|output| Arc::new(Predict::new(model, forest.clone(), output).into()))
@@ -95,7 +98,15 @@ pub fn bind_models(query: &mut ast::Query, models: &Models) -> Result<Vec<Arc<Sc
     Ok(models.iter().flat_map(functions).collect())
 }
 
-struct Binding<'a>(&'a Models);
+struct Binding<'a> {
+    models: &'a Models,
+    /// How many calls of `exp` are around the part at hand.
+    exponentials: usize,
+}
+
+fn is_exponential(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Function(function) if folded_path(&function.name) == "exp")
+}
 
 impl VisitorMut for Binding<'_> {
     type Break = SqlError;
@@ -105,17 +116,28 @@ impl VisitorMut for Binding<'_> {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        self.exponentials += usize::from(is_exponential(expr));
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
+        self.exponentials -= usize::from(is_exponential(expr));
         if let ast::Expr::Function(function) = expr
             && let Some((output, model)) = model_of(function).map(|(output, model, _)| (output, folded(model)))
             && let ast::FunctionArguments::List(list) = &mut function.args
         {
             list.args.remove(0);
-            let (forest, span) = (&self.0[&model], function.name.span());
+            let (forest, span) = (&self.models[&model], function.name.span());
             let checked = check_output(&model, forest, output, list.args.first())
                 .and_then(|()| check_features(&model, &forest.features, &list.args[output.options()..]));
             if let Err(sql_error) = checked {
                 return ControlFlow::Break(sql_error.at(span));
+            } else if forest.is_logarithm() && self.exponentials == 0 {
+                let cause = format!("the model `{model}` gives the logarithm of what CatBoost predicts with its loss");
+                let hint =
+                    format!("write `exp(predict({model}, ...))`, and take `ln` of that for ONNX Runtime's value");
+                return ControlFlow::Break(SqlError::new(cause, hint).at(span));
             }
             function.name = vec![ast::Ident { span, ..quoted(&output.function_of(&model, forest)) }].into();
         }

@@ -37,6 +37,10 @@ pub(super) fn check(
             Refusal::UnknownCategory => {
                 ("its encoder does not know that category", "train it with `handle_unknown=\"ignore\"`")
             }
+            Refusal::UnknownLabel => (
+                "its encoder does not know that category",
+                "train it with `handle_unknown=\"use_encoded_value\"` and `unknown_value=-1`",
+            ),
             Refusal::NanAtBinarizer => ("its `Binarizer` takes no NaN", "train it with an imputer"),
             Refusal::BeyondList => ("its `Gather` has no entry at that position", "correct the value"),
             Refusal::DivisionByZero => ("its `Div` divides an integer by zero", "correct the value"),
