@@ -58,3 +58,8 @@ and the compiling of the workflow to check rows (about 10 ms of [an amendment](a
 ## What failed
 
 - A field of the submission's outline was left out when empty. The sandbox's reply goes by position, so a workflow with a second, ordinary state table stopped the worker that checked it.
+
+## NaN in an answer
+
+Answers first went through the conversion of amendments, where a NaN is pandas' missing value. So an optimiser that diverged gave NULL weights, and `sum` then skipped every row without a word.
+A NaN of Python or NumPy now stays one. pandas has one value for both: it is NULL if the column that was asked has NULLs, as it then comes from `to_pandas`, and is otherwise refused with the two ways to say which is meant.

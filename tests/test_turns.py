@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import nbclient
 import nbformat
+import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 from traitlets.config import Config
@@ -351,3 +353,16 @@ assert 50 < len(queue) < 150 and all(len(it) == 3 for it in queue.reasons) and f
     client = nbclient.NotebookClient(notebook, config=config, resources={"metadata": {"path": tmp_path}})
     with Processes(PYTHONPATH=str(ROOT / "python"), IPYTHONDIR=str(tmp_path), OMP_NUM_THREADS="1") as processes:
         client.execute(env=processes.env)
+
+
+def test_a_nan_in_an_answer_stays_one_and_is_refused_where_it_may_mean_null(cluster, tmp_path):
+    text = {"loop": {"iterations": 7}, "steps": {"g": "SELECT 1 AS one"}}
+    text["state"] = {"weights": {"start": "SELECT 0.5 AS w", "next": {"client": ["g"]}}}
+    run, frame = submit(cluster, tmp_path, text), pd.DataFrame({"w": [np.nan]})
+    for rows in frame, {"w": frame.w}:
+        with pytest.raises(baton.BatonError, match="the NaN in its column `w` may stand for NULL"):
+            run.drive(weights=lambda *_, rows=rows: rows)
+    nans = [[{"w": np.nan}], {"w": frame.w.to_numpy()}, {"w": [np.float64("nan")]}]
+    answers = iter([*nans, {"w": [None]}, frame, frame.convert_dtypes()])
+    assert run.drive(weights=lambda *_: next(answers)).phase == "finished"
+    assert repr(column(run.history("weights"), "w")) == "[0.5, nan, nan, nan, None, None, None]"

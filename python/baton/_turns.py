@@ -46,7 +46,8 @@ class Turn:
         state = {}
         for name, rows in tables.items():
             is_empty = isinstance(rows, list) and not rows and name in self._rows
-            stream = as_stream(self[name].slice(0, 0) if is_empty else rows, f"the rows for `{name}`")
+            given = self[name].slice(0, 0) if is_empty else rows
+            stream = as_stream(given, f"the rows for `{name}`", self._rows.get(name))
             state[name] = {"arrow": base64.b64encode(stream).decode()}
         send, self._send = self._send, None
         return send(state)

@@ -52,17 +52,31 @@ def write_table(rows: Any, file: Path) -> None:
         pq.write_table(_as_table(rows), file)
 
 
-def as_stream(rows: Any, what: str) -> bytes:
-    """The same as an Arrow stream."""
+def as_stream(rows: Any, what: str, before: pa.Table | None) -> bytes:
+    """As an Arrow stream, for the next version of the table `before`. These rows are computed, so a NaN is a NaN."""
     with _taking(what):
-        table, stream = _as_table(rows), pa.BufferOutputStream()
+        if before is not None:
+            _refuse_new_nan(rows, before)
+        table, stream = _as_table(rows, keeps_nan=True), pa.BufferOutputStream()
         options = pa.ipc.IpcWriteOptions(compression="zstd" if table.nbytes > 1 << 16 else None)
         with pa.ipc.new_stream(stream, table.schema, options=options) as writer:
             writer.write_table(table)
     return bytes(stream.getvalue())
 
 
-def _as_table(rows: Any) -> pa.Table:
+def _refuse_new_nan(rows: Any, before: pa.Table) -> None:
+    """pandas has one value for both NaN and NULL. It is NULL in a column that had those already."""
+    if isinstance(rows, Mapping) or _is_a(rows, "pandas", "DataFrame"):
+        for name, values in rows.items():
+            has_nan = _is_a(values, "pandas", "Series") and values.dtype.name.startswith("float") and values.hasnans
+            if has_nan and not (name in before.column_names and before[name].null_count):
+                raise ValueError(
+                    f"in pandas, the NaN in its column `{name}` may stand for NULL;"
+                    " give `to_numpy()` of it for NaN, or `convert_dtypes()` for NULL"
+                )
+
+
+def _as_table(rows: Any, keeps_nan: bool = False) -> pa.Table:
     if isinstance(rows, list):
         if not all(isinstance(row, Mapping) for row in rows):
             raise TypeError("each row of a list must be a dict")
@@ -70,7 +84,7 @@ def _as_table(rows: Any) -> pa.Table:
         rows = {name: [row.get(name) for row in rows] for name in names}
     if isinstance(rows, Mapping):
         _require_one_order(rows)
-        return pa.table({name: _as_column(name, values) for name, values in rows.items()})
+        return pa.table({name: _as_column(name, values, keeps_nan) for name, values in rows.items()})
     if _is_a(rows, "pandas", "DataFrame"):
         return _from_pandas(_with_index(rows))
     if _is_a(rows, "polars", "DataFrame"):
@@ -95,7 +109,7 @@ def _require_one_order(columns: Mapping[str, Any]) -> None:
             raise TypeError(f"its column `{name}` has another index than those before it; give a DataFrame, or lists")
 
 
-def _as_column(name: str, values: Any) -> Any:
+def _as_column(name: str, values: Any, keeps_nan: bool) -> Any:
     if isinstance(values, Mapping | str | bytes | bytearray) or _is_a(values, "pandas", "DataFrame"):
         raise TypeError(f"its column `{name}` is {values!r:.60}; give a list of values, or a list of rows")
     if _is_a(values, "polars", "Series") and values.dtype == sys.modules["polars"].Object:
@@ -104,6 +118,8 @@ def _as_column(name: str, values: Any) -> Any:
         values = values.to_numpy()
     # A NaN is how pandas hands on a missing value, in `to_dict`, `tolist` and `to_numpy`.
     if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
+        if keeps_nan:
+            return pa.array(values)
         return pa.array(sys.modules["numpy"].ma.filled(values, float("nan")), from_pandas=True)
     if isinstance(values, pa.Array | pa.ChunkedArray) or str(getattr(values, "dtype", "object")) != "object":
         return values
@@ -111,6 +127,11 @@ def _as_column(name: str, values: Any) -> Any:
         values = list(values)
     with _taking(f"the column `{name}`"):
         column = pa.array(values, from_pandas=True)
+    if keeps_nan:
+        # That fails for a NaN among texts or dates, which can only be a missing value.
+        with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
+            _require_same(name, values, exact := pa.array(values, from_pandas=False))
+            return exact
     # As in a frame, a NaN makes floats of whole numbers, unless that would round them.
     if column.null_count and (pa.types.is_integer(column.type) or pa.types.is_null(column.type)):
         with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
