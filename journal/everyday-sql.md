@@ -90,7 +90,6 @@ Of 345 further wordings, 195 gave DuckDB's rows, and now 260 do. Three gave anot
 | `max(x, n)`, the bit aggregates | Macros over `array_agg`. They hold a group's values, or its distinct ones. | An accumulator for each. It is the next step if groups of over 2 GiB matter. |
 | `histogram` | Counts by a window, and gathers the distinct pairs. | Counting a gathered list, which holds every row. |
 | `HUGEINT` | `BIGINT`, whose overflow is an error. | `DECIMAL(38, 0)`, for which `//` gives a fraction. |
-| `sha256`, `to_hex`, `string_to_array` | They keep PostgreSQL's values. | DuckDB's: `encode(sha256(x), 'hex')` would change in silence. |
 | a hint for an unknown function | Only a name that is one slip away. A test asks for every function of DuckDB's. | The nearest name, which offered `age` for `date`. |
 | JSON | A scanner of our own follows a path in one pass, and a chain of `->` becomes one path. A test holds it to `serde_json`. | A `DeserializeSeed`, which must parse a number to learn that it has no children, and so fails on `1e999`. |
 
@@ -103,3 +102,20 @@ For a million rows on 2 busy cores, in ms, the best and the worst of two or thre
 | `jaro_winkler_similarity` beyond ASCII, whose letters now get a byte each | 454 (493) | 162 (366) | 245 (406) | 188 (377) |
 
 In that first sitting, on a release build, `printf` took 2.1 times DuckDB's time, `UNPIVOT` 2.8, and `kurtosis`, `mad` and `mode` about 1.5. Those are unchanged.
+
+## Where PostgreSQL and DuckDB disagree
+
+At first `sha256`, `to_hex` and `string_to_array` kept DataFusion's values, which are PostgreSQL's, and the manual said so. But a shared function is promised DuckDB's value, and a join on `sha256(x)` with DuckDB's texts would find nothing.
+To find the whole kind, every expression in `tests/peers` on which the two disagree was compared with DuckDB alone. 157 differed, and they had three more functions: `split_part` at an empty separator, `array_cat` of NULLs, and `array_to_string` of only NULLs.
+All six now have DuckDB's values. The rest are operators, casts and types, for which PostgreSQL's rule stays: rows with NULLs, `LIKE`'s backslash, `SIMILAR TO`, and wider results for mixed numbers. `decode` with a format is another function in DuckDB.
+
+| option for `sha256` | verdict |
+| --- | --- |
+| refuse it, with a mend, as for `/` | It breaks both those who wrote for the release before and those who write for DuckDB. |
+| bytes for bytes, and text for a text | DuckDB gives text for both. |
+| **text, but bytes directly inside `encode(..., format)`** | DuckDB has no such `encode`, so that wording has one meaning. A digest that is encoded in a later step does change, and the changelog says so. |
+
+No run mixes the two meanings, as this release computes no run of the edition before.
+
+**A step's order.** `list(x)` followed the `ORDER BY` of a subquery, and sorted by value once that was moved into a step. A step now hands its keys to its readers as a subquery does. Keys that it does not select are further columns of
+a node before its own, which the optimizer drops if nothing asks for the order. So a `LIMIT` over an ordered step is accepted, and a query of one is in its order.

@@ -24,7 +24,7 @@ carry:
     update: SELECT claim_id, times + claim_id % 7 AS times FROM seen
 steps:
   few: SELECT sum(times) AS total FROM seen
-  many: SELECT claim_id, notes, sha256(notes || claim_id) AS noise FROM claims WHERE $iteration = 2
+  many: SELECT claim_id, notes, digest(notes || claim_id, 'sha256') AS noise FROM claims WHERE $iteration = 2
 sinks: {few: {from: few}, many: {from: many}}
 """
 FAILING = "loop: {iterations: 3}\nsteps: {s: SELECT 1 // (2 - $iteration) AS n}\nsinks: {out: {from: s}}"

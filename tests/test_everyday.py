@@ -1,5 +1,6 @@
 """DuckDB's shapes of a query, and the hash and the draws, which are Baton's own. Single functions are in `peers/`."""
 
+import json
 import math
 import statistics
 from collections import Counter
@@ -7,6 +8,7 @@ from collections import Counter
 import duckdb
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from test_peers import is_same
@@ -250,3 +252,30 @@ sinks: {scored: {from: scored}, drawn: {from: drawn}}
     assert duckdb.sql(query).fetchall() == [(9000,)]
     [(drawn, different)] = duckdb.sql(f"SELECT count(*), count(DISTINCT id) FROM '{out}/drawn/*.parquet'").fetchall()
     assert drawn == 150 and different > 135
+
+
+def test_a_step_keeps_its_order_as_a_subquery_does(cluster, other_ways, data, tmp_path):
+    steps = {
+        "top": "SELECT id, kind FROM t ORDER BY paid * 2 DESC, id LIMIT 500",
+        "late": "SELECT id, third FROM t ORDER BY third DESC, -id",
+        "autos": "SELECT id + 1 AS n FROM top WHERE kind = 'auto'",
+    }
+    queries = {
+        "a": "SELECT kind, list(id) AS l, string_agg(id, ',') AS s FROM top GROUP BY kind ORDER BY kind",
+        "b": "SELECT list(n) AS l FROM autos",
+        "c": "SELECT list(id) AS l FROM (SELECT * FROM late LIMIT 7)",
+    }
+    sinks = {name: {"from": name} for name in [*queries, "top"]}
+    file = tmp_path / "w.yaml"
+    file.write_text(json.dumps({"inputs": {"t": "t.parquet"}, "steps": steps | queries, "sinks": sinks}))
+    session = duckdb.connect(config={"threads": 1})
+    for name, query in ({"t": TABLE} | steps).items():
+        session.sql(f"CREATE TABLE {name} AS {query}")
+    for number, each in enumerate([cluster, *other_ways.values()]):
+        each.run(file, data, out := tmp_path / str(number))
+        got = {name: pq.read_table(out / "sinks" / name).drop_columns("_version") for name in sinks}
+        assert got["top"].column_names == ["id", "kind"]
+        for name, query in queries.items():
+            assert rows(got[name]) == rows(session.sql(query).to_arrow_table()), name
+    shown = cluster.command("sql", "FROM autos LIMIT 9", "--workflow", file, "--data", data, "--format", "csv").stdout
+    assert shown.split() == ["n", *(str(n) for (n,) in session.sql("FROM autos LIMIT 9").fetchall())]

@@ -32,6 +32,8 @@ pub(crate) enum Kind {
     /// A date or a timestamp.
     Time,
     Interval,
+    /// An integer, a text or bytes.
+    Bits,
     /// One of the first, or else one of the second.
     Either(&'static Kind, &'static Kind),
     Any,
@@ -49,6 +51,9 @@ impl Kind {
             (Self::Time, it @ (Date32 | Timestamp(..))) | (Self::Any, it) => Some(it),
             (Self::Time, Utf8 | Null) => Some(TIMESTAMP),
             (Self::Interval, Interval(_) | Utf8 | Null) => Some(INTERVAL),
+            (Self::Bits, it @ (UInt64 | Utf8 | Binary)) => Some(it),
+            (Self::Bits, FixedSizeBinary(_)) => Some(Binary),
+            (Self::Bits, it) => Self::Integer.take(&it),
             (Self::Either(first, second), it) => first.take(&it).or_else(|| second.take(&it)),
             _ => None,
         }
@@ -63,6 +68,7 @@ impl Kind {
             Self::Time => "a date or a timestamp".into(),
             Self::Interval => "an interval".into(),
             Self::Either(first, second) => format!("{} or {}", first.words(), second.words()),
+            Self::Bits => "an integer, a text or bytes".into(),
             Self::Any => "any value".into(),
         }
     }

@@ -20,7 +20,7 @@ mod time_formats;
 use datafusion_expr::ScalarUDF;
 pub use function::{EXPECTS, Scalar};
 pub use json::{JSON_PARTS, TRY_JSON_PARTS, has_wildcard, joined_path, type_of_structure};
-pub use texts::{SIGNED_SUBSTRING, TEXT_SLICE};
+pub use texts::{HAS_ONLY_NULLS, LOWER_HEX, SIGNED_SUBSTRING, TEXT_SLICE};
 pub use time_formats::reads_an_offset;
 
 /// Every function.

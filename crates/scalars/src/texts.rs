@@ -1,8 +1,11 @@
 //! Parts of texts, and their normal forms.
 
+use std::fmt::Write;
+
 use arrow::{
-    array::ArrayRef,
-    datatypes::{DataType, Int64Type},
+    array::{Array, ArrayRef, AsArray},
+    compute::cast,
+    datatypes::{DataType, Int64Type, UInt64Type},
 };
 use datafusion_common::Result;
 use memchr::memmem::Finder;
@@ -17,6 +20,10 @@ use crate::{
 pub const SIGNED_SUBSTRING: &str = "signed substr";
 /// `text[first:last]`.
 pub const TEXT_SLICE: &str = "slice of text";
+/// `hex` in small letters, as a digest is written.
+pub const LOWER_HEX: &str = "lower hex";
+/// Whether a list has items, and all are NULL.
+pub const HAS_ONLY_NULLS: &str = "has only nulls";
 
 pub(crate) const FUNCTIONS: &[Scalar] = &[
     Scalar::new(SIGNED_SUBSTRING, &[Text, Integer, Integer], |_| DataType::Utf8, |it| parts(it, substring))
@@ -24,6 +31,9 @@ pub(crate) const FUNCTIONS: &[Scalar] = &[
         .cheap(),
     Scalar::new(TEXT_SLICE, &[Text, Integer, Integer], |_| DataType::Utf8, |it| parts(it, slice)).cheap(),
     Scalar::new("string_split", &[Text, Text], list_of_texts, string_split).cheap(),
+    Scalar::new("hex", &[Bits], |_| DataType::Utf8, |it| hex(it, b"0123456789ABCDEF")).cheap(),
+    Scalar::new(LOWER_HEX, &[Bits], |_| DataType::Utf8, |it| hex(it, b"0123456789abcdef")).cheap(),
+    Scalar::new(HAS_ONLY_NULLS, &[Any], |_| DataType::Boolean, has_only_nulls).cheap(),
     Scalar::new("strip_accents", &[Text], |_| DataType::Utf8, |it| unless_ascii(it, strip_accents)).cheap(),
     Scalar::new("nfc_normalize", &[Text], |_| DataType::Utf8, |it| unless_ascii(it, |text, to| to.extend(text.nfc())))
         .cheap(),
@@ -80,6 +90,38 @@ fn string_split(arguments: &Arguments) -> Result<ArrayRef> {
         }
         items.append_value(&text[start..]);
         Ok(Some(()))
+    })
+}
+
+/// An integer has no leading zeros, and a negative one has all 64 bits.
+fn hex(arguments: &Arguments, digits: &[u8; 16]) -> Result<ArrayRef> {
+    let value = &arguments[0];
+    let of_integers = |integers: &dyn Fn(usize) -> Option<u64>| {
+        arguments.texts(|row, result| Ok(integers(row).and_then(|integer| write!(result, "{integer:X}").ok())))
+    };
+    match value.array.data_type() {
+        DataType::Int64 => of_integers(&|row| value.values::<Int64Type>()(row).map(i64::cast_unsigned)),
+        DataType::UInt64 => of_integers(&value.values::<UInt64Type>()),
+        _ => {
+            let bytes = cast(&value.array, &DataType::Binary)?;
+            let bytes = bytes.as_binary::<i32>();
+            arguments.texts(|row, result| {
+                let own = known!(bytes.is_valid(value.place(row)).then(|| bytes.value(value.place(row))));
+                let halves = own.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+                result.extend(halves.map(|half| char::from(digits[usize::from(half)])));
+                Ok(Some(()))
+            })
+        }
+    }
+}
+
+fn has_only_nulls(arguments: &Arguments) -> Result<ArrayRef> {
+    let Some(lists) = arguments[0].array.as_list_opt::<i32>() else { return arguments.flags(|_| Ok(Some(false))) };
+    let nulls = lists.values().logical_nulls();
+    arguments.flags(|row| {
+        let (place, offsets) = (arguments[0].place(row), lists.value_offsets());
+        let mut items = offsets[place] as usize..offsets[place + 1] as usize;
+        Ok(Some(nulls.as_ref().is_some_and(|nulls| !items.is_empty() && items.all(|item| nulls.is_null(item)))))
     })
 }
 

@@ -26,3 +26,8 @@ regexp_extract(s, '([A-Z])([0-9]+)', ['letter', 'number']).number -- as DuckDB
 from_json(s, p) -- refused: takes a text and its structure
 s COLLATE NOCASE -- refused: COLLATE is not supported; compare `lower
 {{(@json -> 'a' -> 'b') ->> 1 ; (@json -> '$.a') -> 'b' ; (@json -> 1) ->> 'a' ; (@json -> 'a') ->> '$.b[#-2]' ; (@json -> 'x') ->> '$[*]'}} -- as DuckDB
+{{sha256(s) ; sha256('a') ; sha256(CAST(p AS BYTEA)) ; left(sha256(s || p), 8) ; sha256(sha256(s))}} -- as DuckDB
+{{hex ; to_hex}}({{s ; i ; n ; w ; -1 ; 0 ; 255 ; CAST(p AS BYTEA) ; NULL::text}}) -- as DuckDB
+string_to_array(s, {{p ; ',' ; ',,' ; '' ; NULL}}) -- as DuckDB
+split_part(s, {{'' ; p}}, {{1 ; 2 ; 9 ; -1 ; -9}}) -- as DuckDB
+encode(sha256(CAST(p AS BYTEA)), {{'hex' ; 'base64'}}) -- as PostgreSQL

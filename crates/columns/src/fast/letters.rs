@@ -31,7 +31,7 @@ pub(super) fn function(name: &str, column: &Column, others: &[Column], data_type
         ("left", 1) => part(column, 0, count(0)?),
         ("substr", 1) => part(column, count(0)?.checked_sub(1)?, usize::MAX),
         ("substr", 2) => part(column, count(0)?.checked_sub(1)?, count(1)?),
-        ("string_to_array", 1) => super::split::string_to_array(column, wanted()?, data_type),
+        ("string_split", 1) => super::split::string_split(column, wanted()?, data_type),
         ("starts_with", 1) => wanted().and_then(|start| tested(column, |text| text.starts_with(start))),
         ("ends_with", 1) => wanted().and_then(|end| tested(column, |text| text.ends_with(end))),
         ("contains", 1) => {

@@ -1,4 +1,4 @@
-//! `string_to_array`, at a constant delimiter.
+//! `string_split`, at a constant delimiter.
 
 use std::sync::Arc;
 
@@ -17,12 +17,12 @@ const SHORT_BYTES: usize = 16;
 /// Texts are joined so many bytes at a time, which stay in the cache.
 const STEP_BYTES: usize = 16 << 10;
 
-/// An empty text has no parts. It declines texts that are too many to copy at once.
-pub(super) fn string_to_array(column: &Column, delimiter: &[u8], data_type: &DataType) -> Option<Column> {
+/// It declines texts that are too many to copy at once.
+pub(super) fn string_split(column: &Column, delimiter: &[u8], data_type: &DataType) -> Option<Column> {
     let (DataType::List(item), texts) = (data_type, column.text()?) else { return None };
     let is_valid = |row: usize| column.nulls().is_none_or(|nulls| nulls.is_valid(row));
-    let own = || texts.bytes_iter().enumerate().map(|(row, text)| if is_valid(row) { text } else { &[] });
-    let bytes: usize = own().map(|text| text.len() + delimiter.len()).sum();
+    let own = || texts.bytes_iter().enumerate().map(|(row, text)| is_valid(row).then_some(text));
+    let bytes: usize = own().flatten().map(|text| text.len() + delimiter.len()).sum();
     (!delimiter.is_empty() && *item.data_type() == DataType::Utf8 && bytes <= most_bytes(column.rows()))
         .then_some(())?;
     ensure_memory(2 * bytes);
@@ -31,7 +31,7 @@ pub(super) fn string_to_array(column: &Column, delimiter: &[u8], data_type: &Dat
     let (mut joined, mut ends, finder) = (Vec::new(), Vec::new(), Finder::new(delimiter));
     let mut rest = own().peekable();
     while let Some(text) = rest.next() {
-        if !text.is_empty() {
+        if let Some(text) = text {
             joined.extend_from_slice(text);
             joined.extend_from_slice(delimiter);
         }
@@ -54,7 +54,7 @@ pub(super) fn string_to_array(column: &Column, delimiter: &[u8], data_type: &Dat
     Some(Column::from_arrow(&(Arc::new(lists.ok()?) as ArrayRef)))
 }
 
-/// Where each part ends. `joined` has texts end to end, each followed by a delimiter unless it is empty.
+/// Where each part ends. `joined` has texts end to end, each followed by a delimiter. A NULL takes no room.
 fn cuts(joined: &[u8], ends: &[usize], finder: &Finder) -> Vec<u32> {
     let mut cuts = Vec::new();
     if let &[byte] = finder.needle() {
@@ -96,5 +96,27 @@ impl Parts {
             filled as i32
         }));
         self.values.truncate(filled);
+    }
+}
+
+#[test]
+fn the_parts_are_those_between_the_delimiters() {
+    use arrow::array::AsArray;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut any_text = |row| {
+        let letters =
+            (0..random.random_range(0..40)).map(|_| ["a", "b", "k", "é", "kkkkkkkkk"][random.random_range(0..5)]);
+        Some(String::from_iter(letters)).filter(|_| row % 7 != 0)
+    };
+    let texts = StringArray::from_iter((0..2000).map(&mut any_text));
+    let column = Column::from_arrow(&(Arc::new(texts.clone()) as ArrayRef));
+    for delimiter in ["a", "aa", "ab", "é", "z"] {
+        let lists = string_split(&column, delimiter.as_bytes(), &DataType::new_list(DataType::Utf8, true));
+        let lists = lists.unwrap().to_arrow().unwrap();
+        for (text, parts) in texts.iter().zip(lists.as_list::<i32>().iter()) {
+            let wanted = text.map(|text| StringArray::from_iter_values(Vec::from_iter(text.split(delimiter))));
+            assert_eq!(parts.as_ref().map(|parts| parts.as_string::<i32>()), wanted.as_ref());
+        }
     }
 }

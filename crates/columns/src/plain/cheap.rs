@@ -32,7 +32,7 @@ const ARITHMETIC: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil c
 /// Of any arguments.
 const ONE_PASS: &str = "greatest least nullif date_bin date_part date_trunc from_unixtime make_date \
     ascii bit_length character_length chr concat ends_with initcap left lower md5 octet_length reverse right sha256 \
-    starts_with substr to_hex upper \
+    starts_with substr upper \
     array_element array_has array_length cardinality get_field make_array named_struct struct";
 /// Without a second argument, whose letters would each be compared with each of the first.
 const TRIMMING: &str = "btrim ltrim rtrim";

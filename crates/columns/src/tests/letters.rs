@@ -1,9 +1,6 @@
 //! The kernels that search and cut texts, against the plain path.
 
-use arrow::{
-    array::StringArray,
-    datatypes::{DataType::*, Field},
-};
+use arrow::{array::StringArray, datatypes::DataType::*};
 use baton_expr::Expr;
 use datafusion_expr::Operator::{ILikeMatch, LikeMatch};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -40,7 +37,6 @@ fn texts_are_searched_and_cut_as_on_the_plain_path() {
             ("substr", vec![start, count], Utf8),
             ("starts_with", vec![piece.clone()], Boolean),
             ("ends_with", vec![piece.clone()], Boolean),
-            ("string_to_array", vec![piece.clone()], List(Field::new_list_field(Utf8, true).into())),
             ("contains", vec![piece], Boolean),
         ];
         let calls = calls.map(|(name, others, result)| call(name, [vec![text.clone()], others].concat(), &result));

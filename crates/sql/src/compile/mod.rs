@@ -29,7 +29,7 @@ use crate::{
     InputFacts, Location,
     algebra::{Emitter, Rel, expr::stored},
     file::{Definition, Kind, Sections, Text},
-    lower,
+    lower::{self, TableNode},
     query::{Binder, Declarations, Mention, Query, Slash, Survey},
     sql_error::{SqlError, suggest},
     types::storable,
@@ -100,6 +100,8 @@ struct Table {
     newest: NodeId,
     /// The node that gives its first rows.
     start: NodeId,
+    /// What queries read of a step that has an `ORDER BY`.
+    ordered: Option<TableNode>,
     /// Its columns as SQL sees them. Those of a step may be a bare `NULL`, which fits any type.
     schema: SchemaRef,
     /// The names of its columns as they were written, which may repeat.
@@ -246,7 +248,7 @@ impl<'a> Compiler<'a> {
         }
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(distinct_names(&names).iter().zip(types()));
-        Some(Table { node, newest: node, start: node, schema, names })
+        Some(Table { node, newest: node, start: node, ordered: None, schema, names })
     }
 
     /// A step, or a table with a `start`.
@@ -254,7 +256,7 @@ impl<'a> Compiler<'a> {
         let table = &self.sections.tables[position];
         let (role, sql, query) = (role_of(table), table.source.as_ref()?, self.queries[position].take()?);
         let origin = role.origin(&table.name.value);
-        let Lowered { rel, mut values, mut names, .. } = self.lower(query, role, sql, &origin)?;
+        let Lowered { rel, mut values, mut names, mut order } = self.lower(query, role, sql, &origin)?;
         if table.is_question {
             tables::fit_for_output(&mut names, &mut values);
         }
@@ -268,8 +270,14 @@ impl<'a> Compiler<'a> {
         if table.kind == Kind::State {
             tables::check_output(&names, &schema).map_err(|sql_error| self.report(sql, &origin, [sql_error])).ok()?;
         }
-        let values: Vec<_> = values.into_iter().map(stored).collect();
-        let start = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, schema.clone());
+        let mut values: Vec<_> = values.into_iter().map(stored).collect();
+        order.retain(|_| table.kind == Kind::Step);
+        let with_keys = tables::add_keys(&rel, &schema, &mut values, &mut order);
+        let node = Emitter::new(&mut self.nodes, &origin, false).project(&rel, &values, with_keys);
+        let own = Vec::from_iter(types.iter().enumerate().map(|(at, it)| Expr::column(at, storable(it))));
+        let start =
+            if values.len() == own.len() { node } else { self.leaf(Relation::Project(node, own), position, &schema) };
+        let ordered = (!order.is_empty()).then_some(TableNode { node, order });
         let ordinal = self.ordinal(position);
         Some(match table.kind {
             Kind::State => {
@@ -278,15 +286,19 @@ impl<'a> Compiler<'a> {
                     node,
                     newest: self.leaf(Relation::NewestState(ordinal), position, &schema),
                     start,
+                    ordered,
                     schema,
                     names,
                 }
             }
             Kind::Carried => {
                 let node = self.leaf(Relation::Carried(ordinal), position, &schema);
-                Table { node, newest: node, start, schema, names }
+                Table { node, newest: node, start, ordered, schema, names }
             }
-            _ => Table { node: start, newest: start, start, schema: tables::schema(distinct.iter().zip(types)), names },
+            _ => {
+                let schema = tables::schema(distinct.iter().zip(types));
+                Table { node: start, newest: start, start, ordered, schema, names }
+            }
         })
     }
 
@@ -299,7 +311,10 @@ impl<'a> Compiler<'a> {
                 Ok(Some(table)) => {
                     binder.tables.insert(mention.name.clone(), table.schema.clone());
                     let node = if role == Role::Next { table.newest } else { table.node };
-                    nodes.insert(mention.name.clone(), node);
+                    nodes.insert(
+                        mention.name.clone(),
+                        table.ordered.clone().unwrap_or(TableNode { node, order: vec![] }),
+                    );
                 }
                 Ok(None) => is_broken = true,
                 Err(sql_error) => sql_errors.push(sql_error.at(mention.span)),
@@ -327,7 +342,7 @@ impl<'a> Compiler<'a> {
         let lowered = binder.query(query).and_then(|(plan, names, slashes)| {
             // The table has its types all the same, so those that read it are checked too.
             self.slashes.extend(slashes.into_iter().map(|slash| (slash, origin.into())));
-            let lowered = lower::query(&plan, origin == crate::file::QUESTION, &|name| nodes.get(name).copied());
+            let lowered = lower::query(&plan, origin == crate::file::QUESTION, &|name| nodes.get(name).cloned());
             let (rel, values, order) = lowered.map_err(|sql_error| vec![sql_error])?;
             Ok(Lowered { rel, values, names, order })
         });

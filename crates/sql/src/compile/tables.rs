@@ -6,18 +6,21 @@ use arrow::{
     compute::can_cast_types,
     datatypes::{DataType, Field, Fields, Schema, SchemaRef, TimeUnit},
 };
-use baton_plan::{Expr, ExprKind};
+use baton_plan::{Expr, ExprKind, SortKey};
 use baton_protocol::view::Diagnostic;
 use baton_types::partly_cast;
 use datafusion_expr::Operator;
 
 use super::Role;
 use crate::{
-    algebra::expr::{cast, ready_for_cast, test},
+    algebra::{
+        Rel,
+        expr::{cast, ready_for_cast, test},
+    },
     file::Text,
     kernels,
     sql_error::{SqlError, suggest},
-    types::{type_name, with_leaves},
+    types::{storable, type_name, with_leaves},
     unique::distinct_names,
 };
 
@@ -205,4 +208,19 @@ pub fn positions(columns: &[Text], table: &str, schema: &Schema, diagnostics: &m
         }
     }
     positions
+}
+
+/// Adds to the `values` of a table those keys of its `order` that it lacks, and makes each key a column. Gives the new schema.
+pub fn add_keys(rel: &Rel, own: &SchemaRef, values: &mut Vec<Expr>, order: &mut [SortKey]) -> SchemaRef {
+    let mut names = Vec::from_iter(own.fields().iter().map(|field| field.name().clone()));
+    for key in order {
+        let at = values.iter().position(|value| *value == key.value).unwrap_or_else(|| {
+            let column = rel.columns.iter().find(|column| column.expr() == key.value);
+            names.push(column.map_or("key".into(), |column| column.name.to_string()));
+            values.push(key.value.clone());
+            values.len() - 1
+        });
+        key.value = Expr::column(at, storable(&key.value.data_type));
+    }
+    schema(distinct_names(&names).iter().zip(values.iter().map(|value| storable(&value.data_type))))
 }

@@ -41,12 +41,20 @@ use crate::{
 
 type Result<T> = std::result::Result<T, SqlError>;
 
+/// A table in the graph.
+#[derive(Clone)]
+pub struct TableNode {
+    pub node: NodeId,
+    /// The `ORDER BY` of a step, over the node's columns. What it does not select is in further columns after its own.
+    pub order: Vec<SortKey>,
+}
+
 /// The rows of `plan`, the value of each of its columns, and its `ORDER BY`. `node_of` finds a table in the graph.
 /// If it `is_question`, its outermost `LIMIT` needs no order.
 pub fn query(
     plan: &LogicalPlan,
     is_question: bool,
-    node_of: &dyn Fn(&str) -> Option<NodeId>,
+    node_of: &dyn Fn(&str) -> Option<TableNode>,
 ) -> Result<(Rel, Vec<Expr>, Vec<SortKey>)> {
     let mut lowered = match plan {
         LogicalPlan::Limit(limit) => Lowering::new(node_of).limit(limit, is_question)?,
@@ -68,7 +76,7 @@ pub fn expression(expr: &datafusion_expr::Expr, schema: DFSchemaRef, columns: Ve
 
 /// The lowering of one query.
 struct Lowering<'a> {
-    node_of: &'a dyn Fn(&str) -> Option<NodeId>,
+    node_of: &'a dyn Fn(&str) -> Option<TableNode>,
     /// What the queries around the one at hand can name, outermost first.
     outer: Vec<Scope>,
     /// What the select lists call the columns that DataFusion names, so that a plan reads like its query.
@@ -113,7 +121,7 @@ impl Scope {
 struct Lowered {
     rel: Rel,
     scope: Scope,
-    /// The `ORDER BY` of the query, or of its one table, made total. In a workflow it has no effect unless a `LIMIT` follows.
+    /// The `ORDER BY` of the query, or of its one table, made total. In a workflow only `LIMIT` and `list` and its kin follow it.
     order: Vec<SortKey>,
     /// See [`baton_plan::Top::written_keys`].
     written_keys: usize,
@@ -154,7 +162,7 @@ struct Site<'a, 'b> {
 }
 
 impl<'b> Lowering<'b> {
-    fn new(node_of: &'b dyn Fn(&str) -> Option<NodeId>) -> Self {
+    fn new(node_of: &'b dyn Fn(&str) -> Option<TableNode>) -> Self {
         Self { node_of, outer: vec![], aliases: HashMap::new(), is_submission: true, lambdas: vec![] }
     }
 

@@ -7,7 +7,7 @@ use datafusion_common::{NullHandling, ScalarValue};
 use datafusion_expr::{self as df, Distinct, LogicalPlan, Operator};
 
 use super::{
-    Lowered, Lowering, Result,
+    Lowered, Lowering, Result, TableNode,
     aggregate::unaliased,
     interval::{comparable, refuse_as_key},
 };
@@ -23,12 +23,7 @@ impl Lowering<'_> {
     pub(super) fn relation(&mut self, plan: &LogicalPlan) -> Result<Lowered> {
         let schema = plan.schema();
         match plan {
-            LogicalPlan::TableScan(scan) => {
-                let node =
-                    (self.node_of)(scan.table_name.table()).ok_or_else(|| SqlError::unsupported("this table"))?;
-                let columns = new_columns(plan);
-                Ok(Lowered::table(Rel::new(Op::Node(node, columns.clone())), schema.clone(), columns))
-            }
+            LogicalPlan::TableScan(scan) => self.scan(scan, new_columns(plan)),
             LogicalPlan::EmptyRelation(empty) if empty.produce_one_row => {
                 Ok(Lowered::table(Rel::unit(), schema.clone(), vec![]))
             }
@@ -76,6 +71,23 @@ impl Lowering<'_> {
             LogicalPlan::Window(window) => self.window(window),
             other => Err(SqlError::unsupported(&format!("`{}`", other.display()))),
         }
+    }
+
+    fn scan(&self, scan: &df::TableScan, columns: Vec<Column>) -> Result<Lowered> {
+        let TableNode { node, mut order } =
+            (self.node_of)(scan.table_name.table()).ok_or_else(|| SqlError::unsupported("this table"))?;
+        let mut all = columns.clone();
+        for key in &mut order {
+            let ExprKind::Column(at) = key.value.kind else { unreachable!("a step's keys are columns") };
+            if at == all.len() {
+                all.push(Column::new("key", key.value.data_type.clone()));
+            }
+            key.value = all[at].expr();
+        }
+        let written_keys = order.len();
+        let order = if order.is_empty() { order } else { total_order(order, &columns) };
+        let table = Lowered::table(Rel::new(Op::Node(node, all)), scan.projected_schema.clone(), columns);
+        Ok(Lowered { order, written_keys, ..table })
     }
 
     fn note_alias(&mut self, item: &df::Expr) {

@@ -335,7 +335,11 @@ impl Site<'_, '_> {
         }
         // The `DOUBLE` 2.01 would be 2.009999999 seconds.
         let is_of_floats = name == "to_timestamp" && arguments.first().is_some_and(|it| it.data_type.is_floating());
+        let exception = duckdbs_exception(name, &arguments)?;
         let value = Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() };
+        if let Some((when, then)) = exception {
+            return Ok(case(vec![(when, cast(then, data_type))], value));
+        }
         Ok(if is_of_floats { kernels::round_timestamps(TimeUnit::Microsecond).apply(vec![value]) } else { value })
     }
 
@@ -357,6 +361,23 @@ impl Site<'_, '_> {
             RuleCall { function: call.function, state: call.state, is_newest: false, scope: scope.into(), arguments };
         Ok(Expr { kind: ExprKind::Rules(call), data_type: data_type.clone() })
     }
+}
+
+/// The rows for which DuckDB's function of this name gives another value than DataFusion's, and that value.
+fn duckdbs_exception(name: &str, arguments: &[Expr]) -> Result<Option<(Expr, Expr)>> {
+    let own = |name, arguments, data_type| Expr { kind: ExprKind::Function(own_function(name), arguments), data_type };
+    let twice = |value: &Expr| repeatable(value.clone(), 2);
+    Ok(match (name, arguments) {
+        ("split_part", [text, separator, place]) if constant_text(separator).is_none_or(str::is_empty) => {
+            let is_empty = compare(twice(separator)?, Operator::Eq, Expr::literal("".into()))?;
+            let letter = vec![twice(text)?, twice(place)?, integer(1)];
+            Some((is_empty, own(baton_scalars::SIGNED_SUBSTRING, letter, DataType::Utf8)))
+        }
+        ("array_to_string", [list, _]) if matches!(list.data_type, DataType::List(_)) => {
+            Some((own(baton_scalars::HAS_ONLY_NULLS, vec![twice(list)?], DataType::Boolean), null(&DataType::Utf8)))
+        }
+        _ => None,
+    })
 }
 
 fn readable(name: &str) -> &str {

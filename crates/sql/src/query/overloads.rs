@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_scalars::{JSON_PARTS, TRY_JSON_PARTS};
+use baton_scalars::{JSON_PARTS, LOWER_HEX, TRY_JSON_PARTS};
 use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion_sql::sqlparser::ast::{self, Ident, Spanned};
@@ -81,6 +81,9 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
     }
     let ast::Expr::Function(function) = expr else { return };
     join_paths(function);
+    if let Some(other) = as_in_duckdb(function) {
+        return *expr = other;
+    }
     let (name, second) = (folded_path(&function.name), values_of(function).and_then(|it| it.get(1).copied()));
     let suffix = match &*name {
         "json_extract" | "json_extract_string" if second.and_then(text_of).is_some_and(baton_scalars::has_wildcard) => {
@@ -114,6 +117,31 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
         _ => return,
     };
     function.name = vec![Ident::with_span(function.name.span(), format!("{name}_{suffix}"))].into();
+}
+
+/// The call that gives DuckDB's value, where DataFusion's function of that name gives PostgreSQL's.
+fn as_in_duckdb(function: &ast::Function) -> Option<ast::Expr> {
+    let called = |name, values: &[&ast::Expr]| {
+        let name = Ident { span: function.name.span(), ..quoted(name) };
+        call(name, values.iter().map(|&value| argument(value.clone())).collect())
+    };
+    let whole = || ast::Expr::Function(function.clone());
+    Some(match (&*folded_path(&function.name), &values_of(function)?[..]) {
+        ("sha256", [_]) => called(LOWER_HEX, &[&whole()]),
+        ("to_hex", values) => called("hex", values),
+        ("string_to_array", values @ [_, _]) => called("string_split", values),
+        ("array_cat" | "array_concat" | "list_cat" | "list_concat", _) => {
+            called("coalesce", &[&whole(), &called("make_array", &[])])
+        }
+        // Only PostgreSQL has this `encode`, and so its digest is meant, which is bytes.
+        ("encode", [digest, format])
+            if let ast::Expr::Function(digest) = bare(digest)
+                && folded_path(&digest.name) == LOWER_HEX =>
+        {
+            called("encode", &[values_of(digest)?.first()?, format])
+        }
+        _ => return None,
+    })
 }
 
 /// `document -> 'a' ->> 'b'` reads the document once.
