@@ -122,6 +122,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [rows-in-doubt](rows-in-doubt.md): What a loop still costs once most rows are skipped, and how that was cut.
 - [sieve](sieve.md): The special case for `rule_score` that came before it, and was removed.
 - [top-k-pushdown](top-k-pushdown.md): A queue ranks first, and joins only the rows that are near its top.
+- [top-k-by-shares](top-k-by-shares.md): In a wide run a lane sends only its share of a ranking, and marks where it stops.
 - [range-joins](range-joins.md): A join searches a sorted side by evaluating its own condition, and `ASOF JOIN` is a join on a range.
 - [words-times-and-frames](words-times-and-frames.md): Kernels for splitting texts, moving times and the edges of frames; what `$last` stops.
 - [hot-keys](hot-keys.md): Hot keys are not detected: each operator has a way in which they do not matter, or spills them.

@@ -100,6 +100,7 @@ way is taken, and not the rows.
 | footers to guess from (the same file) | the process | the object's name and size, and its ETag or its time in the log | speed only |
 | S3 clients and read-ahead (`connectors/src/store/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
 | a join's sorted rows, and the states over them (`operators/src/join/sorted.rs`, `totals.rs`) | the index | each bounded expression with its direction; the aggregate's call. None depends on the version | exact |
+| whether a lane sends more than its share of a ranking (`operators/src/partial_top_k/share.rs`) | a plan on one worker | none | speed only: a lane that leaves rows out marks where |
 | group counts, trials and the Bloom filters of joins (`operators/src/aggregate/`, `join/bloom_filter.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |
 | row counts and skews (`optimizer/src/replan.rs`) | a run | the node, and 64 bits of the key | speed only |
 | which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints, with each input's affinity in place of its contents | speed only |

@@ -8,7 +8,12 @@ use std::{future::pending, sync::Arc};
 use baton_optimizer::Replanning;
 use baton_plan::{Replan, Strategy};
 use baton_protocol::{
-    Version, bounds::MAX_REVISION_BYTES, codec, ledger::Ledger, record::RunRecord, replans::stretch_of,
+    Version,
+    bounds::MAX_REVISION_BYTES,
+    codec,
+    ledger::{Ledger, most_unfinished},
+    record::RunRecord,
+    replans::stretch_of,
 };
 use baton_runtime::{Executor, fan_out};
 
@@ -54,7 +59,10 @@ pub(crate) async fn improve(
             continue;
         };
         let (plan, replanning) = (executor.plan.clone(), start.tuning.replanning);
-        if replanning != Replanning::Eagerly && !plan.is_news(&counts, reviewed.as_deref()) {
+        // The versions that were open before the first had ended could not learn from it.
+        let is_early = stretches - 1 <= stretch_of(most_unfinished(plan.graph.in_flight), 1);
+        let is_news = plan.is_news(&counts, reviewed.as_deref()) && !(is_early && plan.may_have_missed(&counts));
+        if replanning != Replanning::Eagerly && !is_news {
             continue;
         }
         reviewed = Some(counts.clone());

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_columns::{Batch, Evaluator, Iteration, Kernels};
-use baton_plan::{Columns, EdgeId, ExprKind, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
+use baton_plan::{Columns, EdgeId, ExprKind, Limit, Operator, Pipe, Plan, Scope, Source, StageId, TableId};
 
 use crate::{
     Directory, Holder, KeyCache, Lane, Part, Result, Skipper, Supervisor,
@@ -17,7 +17,7 @@ use crate::{
         fetch::{Fetch, FetchSpec},
     },
     lane::{Node, Operation, Readers, SourceSpec},
-    partial_top_k::{LayeredTopK, PartialTopK, PartialTopKSpec},
+    partial_top_k::{LayeredTopK, Misses, PartialTopK, PartialTopKSpec, ShareTopK},
     rowwise::{Filter, Pass, Project, Single},
     send::{Sender, SenderSpec},
     skipping::SkipSpec,
@@ -87,8 +87,10 @@ impl Program {
 
     /// Compiles every stage. The answers are the same with any kernels.
     pub fn with_kernels(plan: Arc<Plan>, kernels: Kernels) -> Arc<Self> {
+        let misses = Misses::default();
         let stages = plan.stages.iter().enumerate().map(|(id, stage)| {
-            let mut compiler = Compiler { plan: &plan, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
+            let mut compiler =
+                Compiler { plan: &plan, misses: &misses, kernels, operators: 0, lookups: 0, fetches: Vec::new() };
             let (readers, _) = compiler.readers(&stage.pipes, true, false);
             let operators = stage.operators();
             let is_prepared = matches!(stage.source, Source::Table(table) if plan.tables[table].scope == Scope::Once);
@@ -235,6 +237,7 @@ fn start(readers: &CompiledReaders, tables: &Tables, is_last: bool, unwanted: &[
 /// Walks one stage, and counts its operators and its joins.
 struct Compiler<'a> {
     plan: &'a Plan,
+    misses: &'a Misses,
     kernels: Kernels,
     operators: usize,
     lookups: usize,
@@ -295,6 +298,11 @@ impl Compiler<'_> {
         };
         match operator {
             Operator::Project(values) => starter(Evaluator::with_kernels(values, kernels), Project),
+            Operator::Filter(condition) if pipe.ends_reserve() => {
+                let condition = Arc::new(Evaluator::with_kernels(std::slice::from_ref(condition), kernels));
+                let misses = self.misses.clone();
+                Box::new(move |_| Box::new(misses.watch(Filter(condition.clone()))))
+            }
             Operator::Filter(condition) => {
                 starter(Evaluator::with_kernels(std::slice::from_ref(condition), kernels), Filter)
             }
@@ -317,7 +325,12 @@ impl Compiler<'_> {
             Operator::PartialMerge(aggregation) => aggregate(aggregation, Phase::PartialMerge),
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
             Operator::Window(window) => starter(WindowSpec::new(window, pipe.reuse.is_streaming, kernels), Window::new),
-            Operator::PartialTopK { keys, order_by, limit } => {
+            Operator::PartialTopK { keys, order_by, limit, share: Some(share) } => {
+                let spec = |limit| Arc::new(PartialTopKSpec::new(keys, order_by, limit, kernels));
+                let (few, all, misses) = (spec(Limit::Rows(*share)), spec(*limit), self.misses.clone());
+                Box::new(move |_| Box::new(ShareTopK::new(&few, &all, &misses)))
+            }
+            Operator::PartialTopK { keys, order_by, limit, share: None } => {
                 let spec = PartialTopKSpec::new(keys, order_by, *limit, kernels);
                 if pipe.reuse.is_streaming { starter(spec, LayeredTopK::new) } else { starter(spec, PartialTopK::new) }
             }

@@ -21,7 +21,8 @@ impl RelayTopK {
     /// If the edge's rows come straight from a partial top-k that goes by their columns alone, and so needs no state.
     pub fn of(plan: &Plan, edge: EdgeId) -> Option<Self> {
         let pipes = plan.stages[plan.edges[edge].from].operators();
-        let Operator::PartialTopK { keys, order_by, limit } = &pipes.iter().find(|pipe| feeds(pipe, edge))?.operator
+        let Operator::PartialTopK { keys, order_by, limit, .. } =
+            &pipes.iter().find(|pipe| feeds(pipe, edge))?.operator
         else {
             return None;
         };

@@ -227,8 +227,10 @@ impl<'a> Printer<'a> {
             }
             Operator::UnlessLast => select(0),
             Operator::Window(window) => input.window(window),
-            Operator::PartialTopK { keys, order_by, limit } => {
-                select(hash((input.exprs(keys), input.order(order_by), limit)))
+            Operator::PartialTopK { keys, order_by, limit, share } => {
+                let mut output = select(hash((input.exprs(keys), input.order(order_by), limit)));
+                output.columns.extend(share.map(|share| output.make(("is cut", share))));
+                output
             }
             Operator::Unnest(lists) => {
                 let mut output = select(hash(each(lists, |list| input.columns[*list])));
@@ -324,8 +326,17 @@ impl Print {
     }
 
     fn window(&self, window: &Window) -> Print {
-        let Window { partition_by, domain: _, is_of_groups: _, order_by, implied_keys: _, tie_breakers, pruned, calls } =
-            window;
+        let Window {
+            partition_by,
+            domain: _,
+            is_of_groups: _,
+            order_by,
+            implied_keys: _,
+            tie_breakers,
+            pruned,
+            calls,
+            lane_share: _,
+        } = window;
         let ties = each(tie_breakers, |column| self.columns[*column]);
         let shape = hash((self.exprs(partition_by), self.order(order_by), ties, pruned.is_some()));
         let calls = each(calls, |WindowCall { function, frame, data_type }| {

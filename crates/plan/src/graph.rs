@@ -305,6 +305,9 @@ pub struct Window {
     pub pruned: Option<String>,
     /// What is computed for each row.
     pub calls: Vec<WindowCall>,
+    /// For a lone `rank` of which only the first places are read: a lane may send just so many rows of each partition. The
+    /// row after which some may be missing then has at least the last of those places, and all later rows have none of them.
+    pub lane_share: Option<usize>,
 }
 
 /// One window function.

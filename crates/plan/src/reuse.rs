@@ -80,9 +80,10 @@ impl Plan {
                 let of_window = is_windowed.then(|| self.first_key(&pipe.readers, origins)).flatten();
                 of_window.or_else(|| key(join.keys.iter().map(|(left, _)| left).collect()))
             }
-            Operator::Join(..) | Operator::Filter(_) | Operator::PartialTopK { .. } | Operator::UnlessLast => {
-                self.first_key(&pipe.readers, origins)
-            }
+            Operator::Join(..)
+            | Operator::Filter(_)
+            | Operator::PartialTopK { share: None, .. }
+            | Operator::UnlessLast => self.first_key(&pipe.readers, origins),
             Operator::Project(values) => self.first_key(&pipe.readers, &values.iter().map(origin).collect::<Vec<_>>()),
             _ => None,
         })

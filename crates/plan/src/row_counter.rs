@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, NodeId, Placement, Plan, StageId, TableId};
+use crate::{EdgeId, NodeId, Operator, Placement, Plan, StageId, TableId};
 
 /// A value may be in a sample so often, and be no more common than any other.
 const CHANCE_REPEATS: f64 = 5.0;
@@ -22,6 +22,8 @@ pub struct RowCounter {
     pub placement: Placement,
     /// How many the plan was made for.
     pub expected_rows: u64,
+    /// Whether it is in a [reserve](crate::Pipe::ends_reserve), and so expects those only in a rare version.
+    pub is_in_reserve: bool,
     /// The query that they come from; see [`crate::Node::origin`].
     pub origin: Arc<str>,
     /// Which rows it counts.
@@ -108,6 +110,17 @@ impl Count {
 }
 
 impl Plan {
+    /// Whether a reserve has had rows, perhaps only because lanes had not yet given up their [shares](crate::Window::lane_share).
+    pub fn may_have_missed(&self, shown: &[Count]) -> bool {
+        let mut pipes = self.stages.iter().flat_map(|stage| stage.operators());
+        let is_miss = |(row_counter, count): (&RowCounter, &Count)| match row_counter.site {
+            Site::Operator(stage, at) => count.rows > 0.0 && self.stages[stage].operators()[at].ends_reserve(),
+            _ => false,
+        };
+        pipes.any(|pipe| matches!(pipe.operator, Operator::PartialTopK { share: Some(_), .. }))
+            && self.row_counters.iter().zip(shown).any(is_miss)
+    }
+
     /// Whether what the row counters show is worth replanning, which takes some milliseconds. `before` is
     /// what they showed at the last attempt with this plan, which found nothing better for more iterations than are left now.
     pub fn is_news(&self, shown: &[Count], before: Option<&[Count]>) -> bool {

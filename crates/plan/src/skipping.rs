@@ -92,7 +92,7 @@ impl Plan {
         let keeps_shards = !self.graph.carried.is_empty()
             || read.any(|table| (table.placement, table.scope) == (Placement::Sharded, Scope::Once));
         let applies = self.stages.iter().any(|stage| stage.skips_settled_rows);
-        let counters = self.row_counters.iter().filter(|counter| counter.placement == Placement::Sharded);
+        let counters = self.row_counters.iter().filter(|it| it.placement == Placement::Sharded && !it.is_in_reserve);
         (applies && !keeps_shards).then(|| counters.map(|counter| counter.expected_rows).max().unwrap_or(0))
     }
 

@@ -231,6 +231,9 @@ pub enum Operator {
         order_by: Vec<SortKey>,
         /// How many of each group matter.
         limit: Limit,
+        /// If there is one, it keeps only so many, until a [reserve](crate::Pipe::ends_reserve) has had rows. It then gives one
+        /// more column, which is true of the last row of each group that it may have cut short of the limit, and else NULL.
+        share: Option<usize>,
     },
     /// The list columns at these positions are replaced by their items.
     Unnest(Vec<usize>),
@@ -380,6 +383,13 @@ pub enum Role {
     Delete(usize),
     /// Taken by the workers, which sort the rows by ranges and save them. Scattered, or at the coordinator.
     Sink(usize),
+}
+
+impl Pipe {
+    /// Whether it gets the rows of a **reserve**: a branch that a rewrite keeps for a version in which its short cut fails.
+    pub fn ends_reserve(&self) -> bool {
+        matches!(&self.operator, Operator::Filter(condition) if condition.known_share() == Some(0.0))
+    }
 }
 
 impl Stage {

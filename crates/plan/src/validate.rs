@@ -168,8 +168,9 @@ impl Plan {
                     passing(window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.value)).collect());
                 kept.into_iter().chain(window.calls.iter().map(|call| call.data_type.clone())).collect()
             }
-            Operator::PartialTopK { keys, order_by, .. } => {
-                passing(keys.iter().chain(order_by.iter().map(|key| &key.value)).collect())
+            Operator::PartialTopK { keys, order_by, share, .. } => {
+                let kept = passing(keys.iter().chain(order_by.iter().map(|key| &key.value)).collect());
+                kept.into_iter().chain(share.map(|_| DataType::Boolean)).collect()
             }
             Operator::Unnest(_) => return None,
             Operator::Top(top) => {

@@ -15,7 +15,7 @@ use super::{Column, Ints, Selection, Stored, Values, gather, width::most_bytes};
 use crate::simd;
 
 /// The bits of so many rules take no more than a list of three.
-const MOST_KEPT_RULES: usize = 256;
+pub(crate) const MOST_KEPT_RULES: usize = 256;
 
 /// For each rule, its id and the rows of which it is true; and how many bits are set in all, once that has been counted.
 pub(crate) struct Hits(Vec<(i64, BooleanBuffer)>, OnceLock<usize>);
@@ -32,6 +32,11 @@ impl Column {
         Some(Self::from_hits(Hits::new(from.as_unread_hits()?.0.iter().map(taken).collect())?, self.rows()))
     }
 
+    /// The same, with any number of rules unless it has been filtered.
+    pub(crate) fn with_own_hits(&self) -> Option<Column> {
+        self.as_unread_hits().map(|_| self.clone()).or_else(|| self.detached_hits())
+    }
+
     /// If all parts are unread calls of `rules_hit` with the same few rules: their rows, still unread.
     pub(super) fn concat_hits(parts: &[&Column], rows: usize) -> Option<Column> {
         let parts = parts.iter().map(|part| Some(&part.as_unread_hits()?.0)).collect::<Option<Vec<_>>>()?;
@@ -45,9 +50,10 @@ impl Column {
         Some(Self::from_hits(Hits::new(ids(0).enumerate().map(joined).collect())?, rows))
     }
 
-    /// If it is a `rules_hit` that nobody has read: for each hit, its row and its rule's id. They come rule by rule.
+    /// If it is a `rules_hit` that nobody has read, or a filter of one: for each hit, its row and its rule's id. They come rule by rule.
     pub fn unnest_hits(&self) -> Option<(Selection, Column)> {
-        let Hits(rules, _) = self.as_unread_hits()?;
+        let own = self.with_own_hits()?;
+        let Hits(rules, _) = own.as_unread_hits()?;
         let (mut rows, mut ids) = (Vec::new(), Vec::new());
         for (id, hit) in rules {
             rows.extend(simd::set_positions(hit, simd::count_set(hit)));
@@ -84,8 +90,8 @@ impl Hits {
     /// The lists of some rows, if that is less work than writing them all.
     pub(super) fn take(&self, selection: &Selection, all_rows: usize) -> Option<Stored> {
         let is_sparse = selection.nulls().is_none() && selection.rows() * self.0.len() <= all_rows + 4 * self.count();
-        let taken = |(id, rows): &(i64, BooleanBuffer)| (*id, gather::bits(rows, selection.positions()));
-        let hits = is_sparse.then(|| Self::new(self.0.iter().map(taken).collect()))??;
+        let taken = |(id, rows): &(i64, BooleanBuffer)| (*id, gather::selected_bits(rows, selection));
+        let hits = (is_sparse || selection.is_filter()).then(|| Self::new(self.0.iter().map(taken).collect()))??;
         Some(hits.lists(selection.rows()))
     }
 

@@ -41,7 +41,7 @@ pub(crate) use convert::{int_scalar, to_stored_arrow};
 use datafusion_common::ScalarValue;
 pub use dictionary::Dictionary;
 pub use fixed::Lineage;
-pub(crate) use hits::Hits;
+pub(crate) use hits::{Hits, MOST_KEPT_RULES};
 pub use ints::{Int, IntSlice, Ints};
 pub use look_up::LookUp;
 use parking_lot::Mutex;

@@ -95,8 +95,8 @@ fn by_rows(call: &Call, arguments: &[Column]) -> Option<Column> {
         }
         (Function::Cast | Function::TryCast, [x]) if data_type.is_decimal() => decimals::cast(x, data_type),
         (Function::Cast | Function::TryCast, [x]) => arithmetic::cast(x, data_type),
-        (Function::Scalar(function), [list, rest @ ..]) if let Some(hits) = list.as_unread_hits() => {
-            score::of_hits(function.name(), hits, rest, list.rows())
+        (Function::Scalar(function), [list, rest @ ..]) if let Some(list) = list.with_own_hits() => {
+            score::of_hits(function.name(), list.as_unread_hits()?, rest, list.rows())
         }
         (Function::Scalar(function), [x, y]) if function.name() == "nullif" => compare::null_if(x, y, data_type),
         (Function::Scalar(function), [first, others @ ..]) if matches!(function.name(), "least" | "greatest") => others

@@ -13,11 +13,7 @@ use arrow::buffer::BooleanBuffer;
 use baton_expr::Expr;
 
 use super::predicate::Predicate;
-use crate::{
-    Batch, Selection,
-    column::{WeakColumn, gather},
-    eval::Context,
-};
+use crate::{Batch, Selection, column::WeakColumn, eval::Context};
 
 /// The bits of more rules would be several megabytes for each thread.
 const MOST_RULES: usize = 512;
@@ -57,8 +53,13 @@ impl Predicates {
         }));
     }
 
-    /// The rows of which each is true, if `batch` was taken from the one that was last scored, by the same predicates.
-    pub fn recall(&self, batch: &Batch, iteration: &dyn Context) -> Option<Vec<BooleanBuffer>> {
+    /// If `batch` was taken from the one that was last scored, by the same predicates: the rows of that of which each is
+    /// true, and the selections that lead from there to `batch`.
+    pub fn recall<'a>(
+        &self,
+        batch: &'a Batch,
+        iteration: &dyn Context,
+    ) -> Option<(Vec<BooleanBuffer>, Vec<&'a Selection>)> {
         LAST.with_borrow(|last| {
             let last = last.as_ref().filter(|last| {
                 last.version == (iteration.version(), iteration.is_last())
@@ -72,11 +73,7 @@ impl Predicates {
             (paths.all(|other| other.is_some_and(is_alike))
                 && path.iter().all(|selection| selection.nulls().is_none())
                 && last.predicates.upgrade()?.renumbered() == self.renumbered())
-            .then_some(())?;
-            let taken = |hits: &BooleanBuffer| {
-                path.iter().fold(hits.clone(), |hits, selection| gather::selected_bits(&hits, selection))
-            };
-            Some(last.hits.iter().map(taken).collect())
+            .then(|| (last.hits.clone(), path))
         })
     }
 

@@ -8,7 +8,7 @@ use baton_expr::{EvalError, RuleFunction};
 use super::{LARGEST_EXACT_INT, RuleShape, predicate::Predicate, scored::Predicates};
 use crate::{
     Batch, Column, Ints, Kernels, check_wanted,
-    column::{Hits, Serial},
+    column::{Hits, MOST_KEPT_RULES, Serial, gather},
     eval::{Context, Dag, DagBuilder, Frame, NodeId, Rules},
     fast,
 };
@@ -115,9 +115,17 @@ impl Rules for RuleSet {
         kernels: Kernels,
     ) -> Result<Column, EvalError> {
         if kernels == Kernels::Fast
-            && let Some(hits) = self.written.recall(batch, iteration)
+            && let Some((hits, path)) = self.written.recall(batch, iteration)
         {
-            return self.combine(function, hits, batch.rows(), kernels);
+            // A ranking may yet drop nearly all of the rows, so even their bits are filtered only if they are read.
+            if let (RuleFunction::Hit, [filter], 1..=MOST_KEPT_RULES) = (function, &path[..], hits.len())
+                && filter.is_filter()
+                && let Ok(lists) = self.lists(hits.clone(), hits[0].len())
+            {
+                return Ok(lists.take(filter));
+            }
+            let taken = |hits| path.iter().fold(hits, |hits, selection| gather::selected_bits(&hits, selection));
+            return self.combine(function, hits.into_iter().map(taken).collect(), batch.rows(), kernels);
         }
         let hits = self.hits(batch, iteration, kernels)?;
         if kernels == Kernels::Fast && function == RuleFunction::Score {

@@ -9,6 +9,13 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 
 use super::{Level, Words, level};
 
+/// AMD's families 15h to 18h, which end with Zen 2, take hundreds of cycles for `pext`. All others take three.
+#[cfg(target_arch = "x86_64")]
+static EXTRACTS_QUICKLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+    let signature = __cpuid(1).eax;
+    !(0x15..=0x18).contains(&((signature >> 8 & 0xf) + (signature >> 20 & 0xff)))
+});
+
 /// `mask` has a bit for each slot, of which `count` are set.
 pub(crate) fn compress<T: Copy>(slots: &[T], mask: &BooleanBuffer, count: usize) -> Option<Vec<T>> {
     assert_eq!(slots.len(), mask.len(), "a mask has a bit for each slot");
@@ -32,9 +39,8 @@ pub(crate) fn compress<T: Copy>(slots: &[T], mask: &BooleanBuffer, count: usize)
 /// As [`compress`], for bits.
 pub(crate) fn compress_bits(bits: &BooleanBuffer, mask: &BooleanBuffer, count: usize) -> Option<BooleanBuffer> {
     assert_eq!(bits.len(), mask.len(), "a mask has a bit for each slot");
-    // Some processors of the level below have the instruction too, and take hundreds of cycles for it.
     #[cfg(target_arch = "x86_64")]
-    if level() == Level::Avx512 {
+    if level() >= Level::Avx2 && *EXTRACTS_QUICKLY {
         // SAFETY: the processor has the instructions.
         let words = unsafe { by_words(&Words::new(bits), &Words::new(mask)) };
         return Some(BooleanBuffer::new(Buffer::from_vec(words), 0, count));

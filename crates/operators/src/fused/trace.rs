@@ -180,7 +180,7 @@ impl<'a> Tracer<'a, '_, '_, '_> {
                 }
                 Some(rows.clone())
             }
-            Some(Operator::PartialTopK { keys, order_by, limit }) if self.is_by_row(keys, rows) => {
+            Some(Operator::PartialTopK { keys, order_by, limit, share: None }) if self.is_by_row(keys, rows) => {
                 Some(if *limit == Limit::Rows(1) { self.first(order_by, rows).ok_or(join)? } else { rows.clone() })
             }
             Some(Operator::Window(window)) if self.is_by_row(&window.partition_by, rows) => {

@@ -6,7 +6,11 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use baton_columns::{Batch, Column, hash_rows, simd};
+use baton_columns::{
+    Batch, Column, Int, hash_rows,
+    simd::{self, Side},
+    with_ints,
+};
 
 use super::index::Keys;
 use crate::{
@@ -14,12 +18,12 @@ use crate::{
     keys::{Id, MISSING},
 };
 
-/// So one absent key in 32 or more passes.
+/// So about one absent key in 200 passes, or fewer.
 const BITS_PER_KEY: usize = 32;
 /// The bits of more keys would not stay in the cache.
 const MOST_KEYS: usize = 256 << 10;
 
-/// A Bloom filter of the keys of an index, with one hash. It is made once enough look-ups have missed to pay for that.
+/// A Bloom filter of the keys of an index, with two bits of one word for each. It is made once enough look-ups have missed to pay for that.
 #[derive(Default)]
 pub(super) struct BloomFilter {
     misses: AtomicUsize,
@@ -36,11 +40,12 @@ impl BloomFilter {
         own_key: impl FnOnce() -> Result<Vec<Column>>,
     ) -> Result<Vec<Id>> {
         if let Some(words) = self.words.get() {
-            let last = words.len() - 1;
-            // SAFETY: the position is at most `last`.
-            let word = move |hash: u64| unsafe { *words.get_unchecked(hash as usize >> 5 & last) };
-            let passed =
-                simd::bits(&hash_rows(key.columns(), key.rows()), move |hash| word(hash) >> (hash % 32) & 1 == 1);
+            let (hashes, shift) = (hashes(key.columns()), shift(words));
+            let found = simd::gather(words, &hashes, move |hash| hash >> shift);
+            let has_bits = move |word: u32, hash: u32| !word & bits(hash, shift) == 0;
+            let mut passed = simd::zip_bits(Side::Slots(&found), Side::Slots(&hashes), key.rows(), has_bits);
+            // What is under a NULL may be anything.
+            key.columns().iter().filter_map(Column::nulls).for_each(|valid| passed = &passed | &!valid.inner());
             let (rest, mut ids) = (key.filter(&passed), vec![MISSING; key.rows()]);
             let found = keys.find(rest.columns(), rest.rows(), nulls_match)?;
             passed.set_indices().zip(found).for_each(|(row, id)| ids[row] = id);
@@ -59,10 +64,30 @@ impl BloomFilter {
     }
 }
 
-/// The low bits of a hash choose the bit. Its high ones are alike in all keys of a shard.
 fn words(key: &[Column], count: usize) -> Vec<u32> {
-    let mut words = vec![0; (count * BITS_PER_KEY / 32).next_power_of_two()];
-    let last = words.len() - 1;
-    hash_rows(key, key[0].rows()).into_iter().for_each(|hash| words[hash as usize >> 5 & last] |= 1 << (hash % 32));
+    let mut words = vec![0; (count * BITS_PER_KEY / 32).next_power_of_two().max(2)];
+    let shift = shift(&words);
+    hashes(key).into_iter().for_each(|hash| words[(hash >> shift) as usize] |= bits(hash, shift));
     words
+}
+
+/// Only their high bits are mixed well. One multiplication in 32 bits is what every set of vector instructions has.
+fn hashes(key: &[Column]) -> Vec<u32> {
+    let mix = |value: u64| (value as u32 ^ (value >> 32) as u32).wrapping_mul(0x9e37_79b1);
+    match key {
+        [only] => with_ints!(only.ints().expect("it is an integer"), |ints| simd::map(ints, move |int| mix(
+            int.wide() as u64
+        ))),
+        _ => simd::map(&hash_rows(key, key[0].rows()), mix),
+    }
+}
+
+/// So many bits of a hash are below those that choose its word.
+fn shift(words: &[u32]) -> u32 {
+    u32::BITS - words.len().ilog2()
+}
+
+#[inline(always)]
+fn bits(hash: u32, shift: u32) -> u32 {
+    1 << (hash >> (shift - 5) & 31) | 1 << (hash >> (shift - 10) & 31)
 }

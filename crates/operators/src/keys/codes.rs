@@ -70,7 +70,7 @@ impl Codes {
     /// After a join, a key's columns are often one unread selection of a few rows, whose positions can serve.
     fn of_selection(key: &[Column], most: usize) -> Option<Self> {
         let taken = key.iter().map(Column::as_unread_take).collect::<Option<Vec<_>>>()?;
-        let (from, selection) = (taken[0].0, super::shared_selection(key)?);
+        let (from, selection) = (taken[0].0, super::shared_selection(key).filter(|it| !it.is_filter())?);
         let (first, last) = (selection.positions().min(), selection.positions().max().min(from.rows() as i64 - 1));
         let count = usize::try_from(last - first + 1).ok().filter(|count| (1..=most).contains(count) && first >= 0)?;
         let codes = match first {

@@ -1,8 +1,10 @@
 //! Keeps the rows that may be among the first few of their group, and forgets the others as early as it can.
 
+mod coded;
 mod histograms;
 mod layered;
 mod piece;
+mod share;
 mod thresholds;
 
 use std::sync::Arc;
@@ -16,7 +18,11 @@ use arrow::{
 use baton_columns::{BATCH_ROWS, Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_plan::{Expr, ExprKind, Limit, SortKey};
 
-pub(crate) use self::{layered::LayeredTopK, thresholds::standings};
+pub(crate) use self::{
+    layered::LayeredTopK,
+    share::{Misses, ShareTopK},
+    thresholds::standings,
+};
 use self::{piece::Piece, thresholds::Thresholds};
 use crate::{
     Result,
@@ -120,39 +126,38 @@ impl PartialTopK {
         spec.leading.each_piece(&rows, iteration, |rows, values| self.add_piece(rows, values.columns(), iteration))
     }
 
+    /// Says which columns stay in memory anyway.
+    fn rely_on(&mut self, lasting: &[Column]) {
+        if !lasting.is_empty() {
+            self.most_unread_pieces = MOST_LASTING_PIECES;
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.kept_rows >= MOST_KEPT_ROWS || self.kept_bytes >= MOST_KEPT_BYTES
+    }
+
     /// `values` are the leading ones of `rows`.
     fn add_piece(&mut self, rows: Batch, values: &[Column], iteration: &Iteration) -> Result<()> {
-        let limit = self.spec.limit(iteration);
-        let (keys, order) = values.split_at(self.spec.key_types.len());
-        let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
-        self.thresholds.resize(self.groups.len());
-        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1 || self.thresholds.has_counted());
-        // If only the first row of a group matters, its best standing is its threshold, and that needs no sort.
-        first.filter(|_| limit == 1).inspect(|first| self.thresholds.lower_to_best(groups.as_deref(), first));
-        let has_chance = first.and_then(|first| self.thresholds.chances(groups.as_deref(), first));
+        let (limit, keys) = (self.spec.limit(iteration), &values[..self.spec.key_types.len()]);
         // Counting gives thresholds without a sort. The first sort comes only if they leave too many rows.
-        let counts = self.kept_rows == 0
-            && limit > 1
-            && groups.is_some()
-            && self.groups.len() <= histograms::MOST_GROUPS.min(rows.rows() / ROWS_PER_COUNTED_GROUP);
-        let mut piece = match &has_chance {
-            Some(has_chance) => Piece::of(&rows, groups.as_deref(), has_chance),
-            None => Piece::new(rows.clone(), groups.unwrap_or_else(|| vec![0; rows.rows()])),
-        };
-        if let Some(first) = order.first().filter(|_| counts && !piece.groups.is_empty()) {
-            let first = has_chance.map_or_else(|| first.clone(), |mask| first.take(&Selection::from_mask(&mask)));
-            piece.standings = self.thresholds.standings(0, &first);
-            piece.standings.iter().for_each(|own| self.thresholds.lower_by_count(&piece.groups, own, limit));
+        let may_count = self.kept_rows == 0 && limit > 1 && !keys.is_empty();
+        let counts =
+            |groups: usize| may_count && groups <= histograms::MOST_GROUPS.min(rows.rows() / ROWS_PER_COUNTED_GROUP);
+        let coded = if limit > 1 { self.coded_piece(&rows, values)? } else { None };
+        let mut piece = coded.map_or_else(|| self.plain_piece(&rows, values, limit, counts), Ok)?;
+        if let Some(standings) = piece.standings.as_ref().filter(|own| !own.is_empty() && counts(self.groups.len())) {
+            self.thresholds.lower_by_count(&piece.groups, standings, limit);
         }
         if piece.groups.len() > MANY_TIES && self.kept_rows > 0 {
-            let values = self.spec.values.evaluate(&piece.rows, iteration)?;
+            let values = self.spec.values.evaluate(&piece.rows(), iteration)?;
             if let Some(has_chance) = self.thresholds.chances_of_ties(&piece.groups, &values[keys.len()..]) {
                 piece = piece.filter(&has_chance);
             }
         }
         let row_bytes = (rows.bytes() + values.iter().map(Column::bytes).sum::<usize>()) / rows.rows();
         piece.wide_row_bytes = if row_bytes < WIDE_ROW_BYTES { 0 } else { row_bytes };
-        self.pieces.extend((piece.rows.rows() > 0).then_some(piece));
+        self.pieces.extend((!piece.groups.is_empty()).then_some(piece));
         if self.wide_bytes() >= FEW_BYTES + 2 * self.kept_bytes {
             self.prune(iteration)?;
         }
@@ -170,6 +175,32 @@ impl PartialTopK {
             self.pieces.extend((!unread.is_empty()).then(|| Piece::concat(&unread)));
         }
         Ok(())
+    }
+
+    /// The candidates among `rows`. They have their standings if it `counts` the rows of so many groups.
+    fn plain_piece(
+        &mut self,
+        rows: &Batch,
+        values: &[Column],
+        limit: usize,
+        counts: impl Fn(usize) -> bool,
+    ) -> Result<Piece> {
+        let (keys, order) = values.split_at(self.spec.key_types.len());
+        let groups = if keys.is_empty() { None } else { Some(self.groups.insert(keys, rows.rows())?) };
+        self.thresholds.resize(self.groups.len());
+        let first = order.first().filter(|_| self.kept_rows > 0 || limit == 1 || self.thresholds.has_counted());
+        // If only the first row of a group matters, its best standing is its threshold, and that needs no sort.
+        first.filter(|_| limit == 1).inspect(|first| self.thresholds.lower_to_best(groups.as_deref(), first));
+        let has_chance = first.and_then(|first| self.thresholds.chances(groups.as_deref(), first));
+        let mut piece = match &has_chance {
+            Some(has_chance) => Piece::of(rows, groups.as_deref(), has_chance),
+            None => Piece::new(rows.clone(), None, groups.unwrap_or_else(|| vec![0; rows.rows()])),
+        };
+        if let Some(first) = order.first().filter(|_| counts(self.groups.len()) && !piece.groups.is_empty()) {
+            let first = has_chance.map_or_else(|| first.clone(), |mask| first.take(&Selection::from_mask(&mask)));
+            piece.standings = self.thresholds.standings(0, &first);
+        }
+        Ok(piece)
     }
 
     /// Drops the counted candidates that later rows have put behind their thresholds. That reads none of their columns.
@@ -190,8 +221,12 @@ impl PartialTopK {
         if self.rows() > self.kept_rows.max(self.spec.limit(iteration)).max(self.groups.len()) {
             self.prune(iteration)?;
         }
+        Ok(self.take_all())
+    }
+
+    fn take_all(&mut self) -> Vec<Batch> {
         let old = std::mem::replace(self, Self::new(self.spec.clone()));
-        Ok(old.pieces.into_iter().map(|piece| piece.rows).collect())
+        old.pieces.into_iter().map(|piece| piece.rows()).collect()
     }
 
     fn rows(&self) -> usize {
@@ -203,12 +238,13 @@ impl PartialTopK {
         self.pieces.iter().map(Piece::wide_bytes).sum()
     }
 
-    /// Keeps the first rows of each group, and those that tie with them. Tightens the thresholds.
-    fn prune(&mut self, iteration: &Iteration) -> Result<()> {
+    /// Keeps the first rows of each group, and those that tie with them. Tightens the thresholds. Gives which of the
+    /// rows that are left has the last place within the limit, in each group that reaches that.
+    fn prune(&mut self, iteration: &Iteration) -> Result<BooleanBuffer> {
         let PartialTopKSpec { values, key_types, directions, kernels, .. } = &*self.spec;
         let limit = self.spec.limit(iteration);
         let values =
-            self.pieces.iter().map(|piece| values.evaluate(&piece.rows, iteration)).collect::<Result<Vec<_>>>()?;
+            self.pieces.iter().map(|piece| values.evaluate(&piece.rows(), iteration)).collect::<Result<Vec<_>>>()?;
         let column = |at: usize| match &values[..] {
             [only] => only[key_types.len() + at].clone(),
             all => Column::concat(&all.iter().map(|values| values[key_types.len() + at].clone()).collect::<Vec<_>>()),
@@ -231,8 +267,10 @@ impl PartialTopK {
             last_rows.extend((count == limit && count > 0).then(|| (group, rows[start + count - 1] as usize)));
         }
         self.thresholds.lower_to(&last_rows, &leading);
-        self.keep(&is_kept.finish());
-        Ok(())
+        let (is_kept, mut is_last) = (is_kept.finish(), vec![false; rows.len()]);
+        last_rows.iter().for_each(|&(_, row)| is_last[row] = true);
+        self.keep(&is_kept);
+        Ok(is_kept.set_indices().map(|row| is_last[row]).collect())
     }
 
     fn keep(&mut self, mask: &BooleanBuffer) {
@@ -255,19 +293,16 @@ impl Operation for PartialTopK {
     }
 
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()> {
-        if !next.lasting().is_empty() {
-            self.most_unread_pieces = MOST_LASTING_PIECES;
-        }
+        self.rely_on(next.lasting());
         let (spec, iteration) = (self.spec.clone(), next.iteration);
         spec.leading.each_piece(&batch, iteration, |rows, values| {
             self.add_piece(rows, values.columns(), iteration)?;
-            let is_full = self.kept_rows >= MOST_KEPT_ROWS || self.kept_bytes >= MOST_KEPT_BYTES;
-            if is_full { self.finish(next) } else { Ok(()) }
+            if self.is_full() { self.finish(next) } else { Ok(()) }
         })
     }
 
     fn held_bytes(&self) -> usize {
-        let row_bytes = self.pieces.first().map_or(0, |piece| piece.rows.bytes() / piece.rows.rows().max(1));
+        let row_bytes = self.pieces.first().map_or(0, Piece::row_bytes);
         self.rows() * (2 * row_bytes + 24)
     }
 

@@ -1,15 +1,17 @@
 //! Some candidates of a partial top-k.
 
 use arrow::buffer::BooleanBuffer;
-use baton_columns::Batch;
+use baton_columns::{Batch, Selection};
 
 use crate::keys::Id;
 
-/// Candidates from one batch. Most will be dropped, so their columns are left unread for a while.
+/// Candidates from one batch. Most will be dropped, so their columns are left alone for a while.
 pub(super) struct Piece {
-    pub rows: Batch,
+    batch: Batch,
+    /// Which of its rows they are, unless all.
+    positions: Option<Vec<u32>>,
     pub groups: Vec<Id>,
-    /// By the order's first column, if the rows were counted.
+    /// By the order's first column, if they have been looked at.
     pub standings: Option<Vec<i64>>,
     pub is_materialised: bool,
     /// About what a row takes together with its values, or zero if that is little.
@@ -17,21 +19,41 @@ pub(super) struct Piece {
 }
 
 impl Piece {
-    pub fn new(rows: Batch, groups: Vec<Id>) -> Self {
-        Self { rows, groups, standings: None, is_materialised: false, wide_row_bytes: 0 }
+    pub fn new(batch: Batch, positions: Option<Vec<u32>>, groups: Vec<Id>) -> Self {
+        Self { batch, positions, groups, standings: None, is_materialised: false, wide_row_bytes: 0 }
     }
 
     /// Without `groups` there is only one.
     pub fn of(rows: &Batch, groups: Option<&[Id]>, mask: &BooleanBuffer) -> Self {
-        let rows = rows.filter(mask);
-        let groups = groups.map_or_else(|| vec![0; rows.rows()], |groups| filtered(groups, mask, rows.rows()));
-        Self::new(rows, groups)
+        let positions = Vec::from_iter(mask.set_indices_u32());
+        let groups = groups.map_or_else(|| vec![0; positions.len()], |groups| picked(groups, &positions));
+        Self::new(rows.clone(), Some(positions), groups)
     }
 
     pub fn filter(&self, mask: &BooleanBuffer) -> Self {
-        let kept = Self::of(&self.rows, Some(&self.groups), mask);
-        let standings = self.standings.as_ref().map(|own| filtered(own, mask, kept.groups.len()));
-        Self { standings, wide_row_bytes: self.wide_row_bytes, ..kept }
+        let kept = Vec::from_iter(mask.set_indices_u32());
+        Self {
+            batch: self.batch.clone(),
+            groups: picked(&self.groups, &kept),
+            standings: self.standings.as_ref().map(|own| picked(own, &kept)),
+            positions: Some(self.positions.as_ref().map(|own| picked(own, &kept)).unwrap_or(kept)),
+            is_materialised: false,
+            wide_row_bytes: self.wide_row_bytes,
+        }
+    }
+
+    pub fn rows(&self) -> Batch {
+        match &self.positions {
+            Some(positions) if positions.len() < self.batch.rows() => {
+                self.batch.take(&Selection::new(positions.clone()))
+            }
+            _ => self.batch.clone(),
+        }
+    }
+
+    /// About what each takes.
+    pub fn row_bytes(&self) -> usize {
+        self.batch.bytes() / self.batch.rows().max(1)
     }
 
     pub fn wide_bytes(&self) -> usize {
@@ -43,7 +65,8 @@ impl Piece {
         let standings: Option<Vec<&[i64]>> = pieces.iter().map(|piece| piece.standings.as_deref()).collect();
         let rows: usize = pieces.iter().map(|piece| piece.groups.len()).sum();
         Self {
-            rows: Batch::concat(&Vec::from_iter(pieces.iter().map(|piece| piece.rows.clone()))),
+            batch: Batch::concat(&Vec::from_iter(pieces.iter().map(Self::rows))),
+            positions: None,
             groups: pieces.iter().flat_map(|piece| &piece.groups).copied().collect(),
             standings: standings.map(|all| all.concat()),
             is_materialised: true,
@@ -52,9 +75,6 @@ impl Piece {
     }
 }
 
-/// `mask` has `count` bits set.
-fn filtered<T: Copy>(values: &[T], mask: &BooleanBuffer, count: usize) -> Vec<T> {
-    let mut kept = Vec::with_capacity(count);
-    kept.extend(mask.set_indices().map(|row| values[row]));
-    kept
+fn picked<T: Copy>(values: &[T], positions: &[u32]) -> Vec<T> {
+    positions.iter().map(|&row| values[row as usize]).collect()
 }

@@ -2,9 +2,9 @@
 //!
 //! A row's **standing** by a column is a number that never falls along the order, and means the same in every batch.
 
-use arrow::buffer::BooleanBuffer;
+use arrow::{buffer::BooleanBuffer, datatypes::DataType};
 use baton_columns::{
-    Column, Int, Ints, Values,
+    Column, Int, Ints, Selection, Values,
     simd::{self, Side},
     with_ints,
 };
@@ -57,6 +57,20 @@ impl Thresholds {
             }
             (Some(groups), ..) => self.chances_of_standings(groups, &self.standings(0, column)?),
         })
+    }
+
+    /// At least the rows that meet their threshold by the first column, which is `ints`. `groups` has that of each code.
+    pub fn chances_by_code(&self, groups: &[Id], codes: &Selection, ints: &Ints) -> BooleanBuffer {
+        fn compare<T: Int>(slots: &[T], bounds: &Ints, descending: bool) -> BooleanBuffer {
+            let bounds = bounds.to_buffer::<T>();
+            let (low, high) = if descending { (&bounds[..], slots) } else { (slots, &bounds[..]) };
+            simd::zip_bits(Side::Slots(low), Side::Slots(high), slots.len(), |low, high| low <= high)
+        }
+        let descending = self.directions[0].descending;
+        let bound = |&group: &Id| (self.first[group as usize] ^ -i64::from(descending)).clamp(ints.min(), ints.max());
+        let bounds = Ints::new(Vec::from_iter(groups.iter().map(bound))).narrowed();
+        let bounds = Column::from_ints(DataType::Int64, bounds, None).take(codes);
+        with_ints!(ints, |slots| compare(slots, bounds.ints().expect("they are integers"), descending))
     }
 
     /// Scores mostly fit in 32 bits, and twice as many of those are looked up and compared at a time.

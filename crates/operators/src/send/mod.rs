@@ -28,6 +28,8 @@ const MOST_WAITING_BYTES: usize = 32 << 20;
 const WAITING_BYTES_EACH: usize = 16 << 10;
 /// Rows are split only when each shard will get about this many, because every piece has a fixed cost.
 pub(crate) const PIECE_ROWS: usize = 512;
+/// Rows that wait on this worker may keep their batch alive, in place of a copy, if they are one in so many of a full one.
+const UNREAD_GAP: usize = 8;
 
 /// Where the rows of each shard go. Shards that go to one place travel together, and rows that no one wants are dropped
 /// before they are copied.
@@ -128,17 +130,31 @@ fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
     Batch::new(batch.columns().iter().enumerate().map(compact).collect(), batch.rows())
 }
 
-/// The rows, materialised but for texts that are in `lasting` columns and for unread lists of rules; if there are such,
-/// and enough for a batch. Most of those are never read, as a later filter drops their rows.
+/// The rows, materialised but for texts that are in `lasting` columns, for unread lists of rules, and for what a filter has
+/// kept much of; if there are such, and enough for a batch. Most of those are never read, as a later filter drops their rows.
 fn with_costly_columns_unread(batch: &Batch, lasting: &[Column]) -> Option<Batch> {
     let texts: Vec<Column> = lasting.iter().filter(|column| is_row_by_row_text(column)).cloned().collect();
-    let unread = |column: &Column| column.as_take_of(&texts).or_else(|| column.detached_hits());
+    let is_dense = !lasting.is_empty() && batch.rows() >= BATCH_ROWS / UNREAD_GAP;
+    let unread = |column: &Column| match column.as_unread_take() {
+        Some((from, _)) if is_dense && is_small(from) => Some(column.clone()),
+        _ => column.as_take_of(&texts).or_else(|| column.detached_hits()),
+    };
     let in_place: Vec<_> = batch.columns().iter().map(unread).collect();
     if batch.rows() < PIECE_ROWS || in_place.iter().all(Option::is_none) {
         return None;
     }
     let column = |(kept, column): (Option<Column>, &Column)| kept.unwrap_or_else(|| column.materialise());
     Some(Batch::new(in_place.into_iter().zip(batch.columns()).map(column).collect(), batch.rows()))
+}
+
+/// Whether it has at most a batch of short values, and so has whatever it is an unread take of.
+fn is_small(column: &Column) -> bool {
+    let data_type = column.data_type();
+    column.rows() <= BATCH_ROWS
+        && match column.as_unread_take() {
+            Some((from, _)) => is_small(from),
+            None => data_type.is_primitive() || *data_type == DataType::Boolean || column.detached_hits().is_some(),
+        }
 }
 
 /// Reads nothing that is unread.

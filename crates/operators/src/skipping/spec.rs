@@ -151,7 +151,7 @@ impl Compiler<'_> {
                 self.tables.extend((!lookup.is_prepared).then(|| lookup.clone()));
                 Action::Join(lookup)
             }
-            Operator::PartialTopK { keys, order_by, limit: Limit::Rows(limit) } => {
+            Operator::PartialTopK { keys, order_by, limit: Limit::Rows(limit), .. } => {
                 let later = order_by[1..].iter().map(|key| &key.value).filter(|value| value.can_fail());
                 let values = Vec::from_iter(keys.iter().chain([&order_by[0].value]).chain(later).cloned());
                 read = columns_of(&values);

@@ -1,11 +1,14 @@
-use baton_plan::{Operator, Top};
+use arrow::datatypes::DataType;
+use baton_columns::Batch;
+use baton_plan::{Expr, ExprKind, Operator, Top};
 use datafusion_common::ScalarValue;
+use datafusion_expr::Operator as Binary;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     harness::{Chain, KERNELS},
     model::{self, assert_same_order, assert_same_rows},
-    table::{Row, Table, any_types, for_seeds},
+    table::{Row, Table, any_types, for_seeds, rows_of},
 };
 
 /// A few are large enough to be pruned on the way.
@@ -51,6 +54,7 @@ fn a_partial_top_k_keeps_the_first_rows_and_their_ties() {
             keys: table.columns(0..keys),
             order_by: order_by.clone(),
             limit: baton_plan::Limit::Rows(limit),
+            share: None,
         }]);
         for kernels in KERNELS {
             assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
@@ -78,10 +82,52 @@ fn a_partial_top_k_of_many_rows_keeps_the_first_of_each_group() {
             model::groups(rows, 1).into_iter().flat_map(first).collect::<Vec<_>>()
         };
         let (keys, limit) = (table.columns(0..1), baton_plan::Limit::Rows(limit));
-        let chain = Chain::new(vec![Operator::PartialTopK { keys, order_by: order_by.clone(), limit }]);
+        let chain = Chain::new(vec![Operator::PartialTopK { keys, order_by: order_by.clone(), limit, share: None }]);
         for kernels in KERNELS {
             assert_same_rows(first_rows(&chain.rows(kernels, table.batches(random)).unwrap()), first_rows(&table.rows));
         }
+    });
+}
+
+/// The filter stands for a reserve, so the second version knows of a miss.
+#[test]
+fn a_lane_sends_its_share_and_marks_where_it_ends_until_a_reserve_has_had_rows() {
+    const SHARE: usize = 3;
+    const LIMIT: usize = 20;
+    for_seeds(12, |random| {
+        let (spread, gap) = (*[2, 500, 100_000].choose(random).unwrap(), random.random_range(1..12));
+        // Groups 13 and 14 have fewer rows than a share, and just so many.
+        let group = |row: i64| if row >= 69_995 { 13 + row % 2 } else { row % 13 };
+        let is_kept = |row: i64| row % gap == 0 || row >= 69_995;
+        let table = Table::of_ints((0..70_000).map(|row| [group(row), row * 7919 % spread, i64::from(is_kept(row))]));
+        let order_by = table.any_order(random, 1..2);
+        let kept = Vec::from_iter(table.rows.iter().filter(|row| row[2] == 1i64.into()).cloned());
+        let first_rows = |rows: &[Row], limit: usize| {
+            let first = |mut group: Vec<Row>| {
+                group.sort_by(|a, b| model::compare_by(&order_by, a, b));
+                let last = group[limit.min(group.len()) - 1].clone();
+                group.retain(|row| model::compare_by(&order_by, row, &last).is_le());
+                group
+            };
+            model::groups(rows, 1).into_iter().map(first).collect::<Vec<_>>()
+        };
+        let kind =
+            ExprKind::Binary(Binary::Eq, table.columns(2..3).remove(0).into(), Expr::literal(1i64.into()).into());
+        let reserve = Operator::Filter(Expr { kind, data_type: DataType::Boolean }.with_share(0.0));
+        let (keys, limit) = (table.columns(0..1), baton_plan::Limit::Rows(LIMIT));
+        let top_k = Operator::PartialTopK { keys, order_by: order_by.clone(), limit, share: Some(SHARE) };
+        let versions = Chain::new(vec![reserve, top_k]).versions(2, &Batch::concat(&table.batches(random)));
+        let rows = |version: usize| versions[version].as_ref().unwrap().iter().flat_map(|it| rows_of(&it.batch));
+        let unmarked = |version| Vec::from_iter(rows(version).map(|row| row[..3].to_vec()));
+        let marked =
+            |version| Vec::from_iter(rows(version).filter(|row| !row[3].is_null()).map(|row| row[..3].to_vec()));
+
+        let shares = first_rows(&kept, SHARE);
+        assert_same_rows(unmarked(0), shares.concat());
+        let ends = shares.iter().filter_map(|group| group.get(SHARE - 1).cloned());
+        assert_same_rows(marked(0), ends.collect());
+        assert_same_rows(first_rows(&unmarked(1), LIMIT).concat(), first_rows(&kept, LIMIT).concat());
+        assert!(marked(1).is_empty());
     });
 }
 

@@ -122,6 +122,7 @@ fn a_shard_is_arranged_in_the_descending_order_of_a_window() {
         domain: vec![],
         is_of_groups: false,
         implied_keys: 0,
+        lane_share: None,
         order_by,
         tie_breakers: vec![],
         pruned: None,

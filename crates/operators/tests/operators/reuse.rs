@@ -319,12 +319,18 @@ fn totals_and_best_rows_of_layers() {
             Expr::literal(1i64.into()).into(),
         );
         let best = vec![
-            Operator::PartialTopK { keys: keys.clone(), order_by: order_by.clone(), limit: Limit::Rows(1) },
+            Operator::PartialTopK {
+                keys: keys.clone(),
+                order_by: order_by.clone(),
+                limit: Limit::Rows(1),
+                share: None,
+            },
             Operator::Window(Window {
                 partition_by: keys.clone(),
                 domain: vec![],
                 is_of_groups: false,
                 implied_keys: 0,
+                lane_share: None,
                 order_by,
                 tie_breakers: vec![],
                 pruned: None,

@@ -151,6 +151,7 @@ fn any_function_over_any_frame() {
             domain: vec![],
             is_of_groups: false,
             implied_keys: 0,
+            lane_share: None,
             tie_breakers,
             calls: vec![call.clone()],
         };
@@ -187,6 +188,7 @@ fn over_a_whole_partition_only_a_call_that_picks_a_row_tells_peers_apart() {
             domain: vec![],
             is_of_groups: false,
             implied_keys: 0,
+            lane_share: None,
             tie_breakers: Vec::from_iter(tells.then_some(1)),
             calls: vec![call],
         };
@@ -215,6 +217,7 @@ fn sums_over_frames_of_ordinary_numbers_agree_on_both_paths() {
             domain: vec![],
             is_of_groups: false,
             implied_keys: 0,
+            lane_share: None,
             tie_breakers: vec![2],
             calls: vec![WindowCall { function: WindowFunction::Aggregate(sum), frame, data_type: DataType::Float64 }],
         };
@@ -234,6 +237,7 @@ fn many_rows_are_taken_a_few_partitions_at_a_time() {
                 domain: vec![],
                 is_of_groups: false,
                 implied_keys: 0,
+                lane_share: None,
                 tie_breakers: vec![2],
                 calls: vec![any_call(random, table.column(2), Some(&DataType::Int64))],
             };

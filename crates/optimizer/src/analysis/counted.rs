@@ -23,7 +23,7 @@ pub(super) struct Known {
 
 /// By node: whether its rows lead only to a filter that is known to get hardly any. A rewrite keeps such a branch for the
 /// rare version in which its short cut fails. It is estimated, and laid out, for that version.
-pub(super) fn reserves(graph: &Graph) -> Vec<bool> {
+pub(crate) fn reserves(graph: &Graph) -> Vec<bool> {
     let mut is_reserve = vec![true; graph.nodes.len()];
     graph.roots().into_iter().for_each(|root| is_reserve[root] = false);
     for (id, node) in graph.nodes.iter().enumerate().rev() {

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use baton_plan::{Fallibility, NodeName as Name};
 use baton_plan::{Graph, Limit, NodeId};
-pub(crate) use counted::Samples;
+pub(crate) use counted::{Samples, reserves};
 pub(crate) use estimate::{Estimate, FLAGGED, SELECTIVITY, estimate_unscoped, is_free_text};
 pub(crate) use kept::is_kept;
 pub(crate) use needed_ranges::may_need_ranges;

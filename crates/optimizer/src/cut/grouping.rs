@@ -1,8 +1,8 @@
 //! The operators that need all rows of a group in one lane. Each first shrinks what it has to send.
 
 use baton_plan::{
-    AggregateCall, Aggregation, Expr, NodeId, Operator, Placement, Relation, Route, Scope, SortKey, Source, Target,
-    Top, Window, WindowCall,
+    AggregateCall, Aggregation, Expr, Limit, NodeId, Operator, Placement, Relation, Route, Scope, SortKey, Source,
+    Target, Top, Window, WindowCall,
 };
 
 use super::{Cutter, Home, flow::Flow, row_counters::Spot};
@@ -96,6 +96,12 @@ impl Cutter<'_> {
 
     /// Window functions, with only the calls that are needed.
     pub(super) fn window(&mut self, node: NodeId, input: NodeId, window: &Window, home: Home) -> Flow {
+        if let (Some(share), Some(Limit::Rows(limit))) = (window.lane_share, self.facts.limits[node])
+            && self.layout[node].method.moves[0] != Move::Stay
+        {
+            let rows = self.flow(input, home);
+            return self.rank_by_shares(node, &rows, window, (share, limit));
+        }
         let flow = self.gather(node, input, &window.partition_by, &window.order_by, home);
         let width = self.graph.width(input);
         let called: Vec<usize> = self.facts.needs.outputs[node].range(width..).copied().collect();
@@ -115,6 +121,7 @@ impl Cutter<'_> {
             domain: vec![],
             is_of_groups: false,
             implied_keys: 0,
+            lane_share: None,
             calls: called.iter().map(bind_call).collect(),
         };
         let columns = self.facts.needs.inputs[node][0].iter().copied().chain(called).collect();
@@ -139,13 +146,13 @@ impl Cutter<'_> {
         if let Some(limit) = self.facts.limits[node].filter(|_| helps) {
             flow = self.draft.narrow(&flow, kept, &owner);
             let (keys, order_by) = (keys.iter().map(|key| flow.bind(key)).collect(), bind_order(&flow, order_by));
-            flow = self.pass(&flow, Operator::PartialTopK { keys, order_by, limit }, &owner);
+            flow = self.pass(&flow, Operator::PartialTopK { keys, order_by, limit, share: None }, &owner);
         }
         let flow = self.moved(node, 0, &flow);
         self.draft.narrow(&flow, kept, &owner)
     }
 }
 
-fn bind_order(flow: &Flow, order_by: &[SortKey]) -> Vec<SortKey> {
+pub(super) fn bind_order(flow: &Flow, order_by: &[SortKey]) -> Vec<SortKey> {
     order_by.iter().map(|key| SortKey { value: flow.bind(&key.value), ..*key }).collect()
 }

@@ -10,6 +10,7 @@ mod finish;
 mod flow;
 mod grouping;
 mod join;
+mod lane_shares;
 mod results;
 mod row_counters;
 mod scan;

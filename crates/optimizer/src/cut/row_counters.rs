@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use baton_plan::{NodeId, Plan, Relation, Route, RowCounter, Scope, Site, Subject, TableId, Target};
 
 use super::{Cutter, draft::TapId};
-use crate::{analysis::Facts, layout::Move};
+use crate::{
+    analysis::{Facts, reserves},
+    layout::Move,
+};
 
 /// Where rows are, in the draft.
 #[derive(Clone, Copy)]
@@ -62,6 +65,7 @@ pub(super) fn row_counters(
         Site::Source(_) | Site::Operator(..) | Site::Edge(_) => true,
         Site::Table(table) | Site::Sample(table, _) => plan.tables_read_in_loop().any(|read| read == table),
     };
+    let reserves = reserves(facts.graph());
     let row_counter = |(subject, site): (Subject, Site)| {
         let placement = match site {
             Site::Source(stage) | Site::Operator(stage, _) => plan.stages[stage].placement,
@@ -78,6 +82,10 @@ pub(super) fn row_counters(
             site,
             placement,
             expected_rows: facts.estimates[node].rows.round() as u64,
+            is_in_reserve: reserves[match subject {
+                Subject::Hashed(reader, _) | Subject::Sent(reader, _) => reader,
+                _ => node,
+            }],
             origin: facts.graph().nodes[node].origin.clone(),
             subject,
         }

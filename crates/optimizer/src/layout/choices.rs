@@ -235,7 +235,13 @@ impl Chooser<'_> {
         let (from, mut load) = (self.spread(input), self.load(input, 0));
         if self.facts.limits[self.node].is_some() {
             // A worker may have more lanes than threads, and each lane sends its own first rows.
-            let guess = load.rows.min(self.facts.estimates[self.node].rows * self.prices.lanes(from));
+            let sent = match (&self.facts.graph().nodes[self.node].relation, self.facts.limits[self.node]) {
+                (Relation::Window(_, window), Some(Limit::Rows(limit))) => {
+                    window.lane_share.map_or(1.0, |share| share as f64 / limit as f64)
+                }
+                _ => 1.0,
+            };
+            let guess = load.rows.min(self.facts.estimates[self.node].rows * sent * self.prices.lanes(from));
             load.rows = self.counted(0).map_or(guess, |sent| sent.rows);
         }
         let choice = |how: Move| {

@@ -32,7 +32,9 @@ fn mark(pipes: &mut [Pipe], sorted: &Marked, width: usize, may_have_layers: bool
                 }
                 joined(join, sorted, width)
             }
-            Operator::PartialTopK { keys, .. } if may_have_layers && !passed_on(keys, sorted).is_empty() => {
+            Operator::PartialTopK { keys, share: None, .. }
+                if may_have_layers && !passed_on(keys, sorted).is_empty() =>
+            {
                 sorted.clone()
             }
             Operator::Aggregate(aggregation) => passed_on(&aggregation.keys, sorted),
@@ -65,7 +67,7 @@ fn row_key(pipes: &[Pipe], origins: &[Option<usize>], sorted: &Marked) -> Option
     pipes.iter().find_map(|pipe| match &pipe.operator {
         Operator::Aggregate(aggregation) if !aggregation.calls.is_empty() => key(&aggregation.keys),
         Operator::Window(window) if window.suits_layers() => key(&window.partition_by),
-        Operator::Join(..) | Operator::PartialTopK { .. } | Operator::UnlessLast => {
+        Operator::Join(..) | Operator::PartialTopK { share: None, .. } | Operator::UnlessLast => {
             row_key(&pipe.readers, origins, sorted)
         }
         Operator::Project(values) => row_key(&pipe.readers, &Vec::from_iter(values.iter().map(origin)), sorted),

@@ -90,7 +90,7 @@ impl Builder<'_> {
     }
 }
 
-pub(super) fn aggregate(function: AggregateFunction, argument: Expr, data_type: &DataType) -> AggregateCall {
+pub(crate) fn aggregate(function: AggregateFunction, argument: Expr, data_type: &DataType) -> AggregateCall {
     AggregateCall { function, arguments: vec![argument], distinct: false, data_type: data_type.clone() }
 }
 
@@ -123,11 +123,11 @@ pub(super) fn numbering(function: WindowFunction) -> WindowCall {
     WindowCall { function, frame, data_type: DataType::Int64 }
 }
 
-pub(super) fn integer(value: i64) -> Expr {
+pub(crate) fn integer(value: i64) -> Expr {
     Expr::literal(value.into())
 }
 
-pub(super) fn binary(operator: Operator, left: &Expr, right: &Expr) -> Expr {
+pub(crate) fn binary(operator: Operator, left: &Expr, right: &Expr) -> Expr {
     let data_type = if operator.is_numerical_operators() { left.data_type.clone() } else { DataType::Boolean };
     Expr { kind: ExprKind::Binary(operator, left.clone().into(), right.clone().into()), data_type }
 }
@@ -140,6 +140,6 @@ pub(super) fn is_null(value: &Expr) -> Expr {
     Expr { kind: ExprKind::IsNull(value.clone().into()), data_type: DataType::Boolean }
 }
 
-pub(super) fn either(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
+pub(crate) fn either(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
     Expr { data_type: then.data_type.clone(), kind: ExprKind::Case(vec![(condition, then)], Box::new(otherwise)) }
 }

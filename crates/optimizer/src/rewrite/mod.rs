@@ -3,7 +3,7 @@
 //! A rewrite may make an expression fail for a row that it need not have seen. That costs the run a second plan, and
 //! never changes its outcome. [`errors`] says what a rewrite must preserve.
 
-mod builder;
+pub(crate) mod builder;
 pub(crate) mod carried_joins;
 pub(crate) mod cheap_tests;
 pub(crate) mod comma_joins;

@@ -153,6 +153,19 @@ fn a_plan_with_top_k_pushdown_is_replanned_like_any_other_and_keeps_it_unless_pa
 }
 
 #[test]
+fn the_lanes_of_a_wide_and_long_run_send_only_their_shares_of_the_top_k_candidates() {
+    let planned = |text: &str, workers| plan(compile(text, 10_000_000_000), Sizing { workers, ..grid() });
+    let calibrate = example("calibrate");
+    let wide = planned(&calibrate, 400);
+    assert!(wide.to_string().contains("first 14 rows (110 after a miss)"), "{wide}");
+    assert!(wide.may_have_missed(&shown(&wide, 0.0, |_| 1.0)));
+    assert!(!wide.may_have_missed(&with_no_short_partition(&wide)));
+    for other in [planned(&calibrate, 4), planned(&calibrate.replace("iterations: 100", "iterations: 10"), 400)] {
+        assert!(other.to_string().contains("first 110 rows"), "{other}");
+    }
+}
+
+#[test]
 fn calibrate_on_billions_of_claims_joins_top_k_candidates_at_every_width() {
     let graph = compile(&example("calibrate"), 2_400_000_000);
     for workers in [2, 6, 12, 18, 25, 32, 40, 47, 48, 50] {

@@ -38,14 +38,16 @@ impl Plan {
             Operator::PartialMerge(_) => "combine the groups of its machine".into(),
             Operator::MergeAggregate(_) => "combine the groups".into(),
             Operator::Window(window) => words.window(window, &pipe.schema),
-            Operator::PartialTopK { keys, order_by, limit } => {
+            Operator::PartialTopK { keys, order_by, limit, share } => {
                 let limit = match limit {
                     Limit::Rows(rows) => rows.to_string(),
                     Limit::State { table, column } => {
                         format!("max({})", self.graph.state[*table].schema.field(*column).name())
                     }
                 };
-                format!("keep its own first {limit} rows{} by {}", words.for_each(keys), words.order(order_by))
+                let rows =
+                    share.map_or(format!("{limit} rows"), |share| format!("{share} rows ({limit} after a miss)"));
+                format!("keep its own first {rows}{} by {}", words.for_each(keys), words.order(order_by))
             }
             Operator::Unnest(lists) => format!("unnest {}", list(lists.iter().map(|list| input.field(*list).name()))),
             Operator::Top(top) => words.top(top),

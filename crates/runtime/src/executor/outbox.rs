@@ -9,13 +9,17 @@ use crate::meter::Tally;
 /// A step cannot end within a batch, which may have thousands of readers. Once it has sent this much, rows for this
 /// worker's tables no longer wait for its end.
 const OVERFLOW_BYTES: usize = 8 << 20;
+/// Where there is room to spare, rows for this worker's tables count for this part towards the end of a step. Nobody waits
+/// for them, and the thread is idle between two steps.
+const STAYING_PART: usize = 8;
 
 pub(super) struct StepOutbox<'a> {
     slot: &'a Slot,
     part: usize,
     pub tally: Tally,
-    /// Of all that the step has sent.
+    /// Of all that the step has sent, as far as that is a reason to end it.
     pub bytes: usize,
+    all_bytes: usize,
     pub is_empty: bool,
     has_overflowed: bool,
     waiting: Vec<Output>,
@@ -31,13 +35,15 @@ impl Outbox for StepOutbox<'_> {
             return false;
         }
         // What one edge gets is not shared. If that explodes, the lane's claim pauses the run before it fills the disk.
-        let is_full = self.bytes >= OVERFLOW_BYTES && self.slot.edges.len() > 1;
+        let is_full = self.all_bytes >= OVERFLOW_BYTES && self.slot.edges.len() > 1;
         if is_full && !std::mem::replace(&mut self.has_overflowed, true) {
             // The rows of an edge keep their order.
             let earlier = Vec::from_iter(self.waiting.extract_if(.., |output| topology.is_free(output.edge)));
             earlier.into_iter().for_each(|output| self.pack(output));
         }
-        (self.bytes, self.is_empty) = (self.bytes + output.batch.bytes(), false);
+        let (bytes, stays) = (output.batch.bytes(), self.slot.has_lasting_source && topology.is_free(output.edge));
+        self.bytes += if stays { bytes / STAYING_PART } else { bytes };
+        (self.all_bytes, self.is_empty) = (self.all_bytes + bytes, false);
         let waits = !(self.has_overflowed && topology.is_free(output.edge));
         match waits {
             true => self.waiting.push(output),
@@ -51,7 +57,7 @@ impl<'a> StepOutbox<'a> {
     pub fn new(slot: &'a Slot, part: usize) -> Self {
         let tally = Tally::new(&slot.opened.executor.plan.stages[slot.stage].source);
         let (waiting, parcels) = Default::default();
-        Self { slot, part, tally, bytes: 0, is_empty: true, has_overflowed: false, waiting, parcels }
+        Self { slot, part, tally, bytes: 0, all_bytes: 0, is_empty: true, has_overflowed: false, waiting, parcels }
     }
 
     /// Ends the step.

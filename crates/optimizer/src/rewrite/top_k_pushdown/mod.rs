@@ -6,17 +6,20 @@
 //!
 //! The join may drop rows. A partition that is left with too few is **short**, and goes through a second copy of the
 //! join with all its rows. That copy is idle while no partition is short.
+//!
+//! Any first rows of a partition will do as its candidates. So in a wide run each lane sends only its **share** of them,
+//! and the candidates end where some lane's rows may be missing. See journal/top-k-by-shares.md.
 
 mod path;
 mod totals;
 
 use arrow::datatypes::DataType;
-use baton_plan::{Expr, JoinKind, Node, NodeId, Relation, Sizing, Strategy, Window, WindowFunction};
+use baton_plan::{AggregateFunction, Expr, JoinKind, Node, NodeId, Relation, Sizing, Strategy, Window, WindowFunction};
 use datafusion_expr::Operator;
 
 use self::path::{Path, Step};
 use super::{
-    builder::{Builder, binary, count, integer, numbering},
+    builder::{Builder, aggregate, binary, count, integer, numbering},
     rebuild_sized,
 };
 use crate::analysis::Facts;
@@ -47,11 +50,13 @@ impl Builder<'_> {
             base = self.graph.nodes[base].relation.inputs()[step.side];
         }
 
-        let top_k_candidates = self.top_k_candidates(base, path);
+        let placed = self.top_k_candidates(base, path);
+        let top_k_candidates = self.add(Relation::Project(placed, self.graph.columns(base)), self.fields(base));
         let survivors = self.follow(top_k_candidates, &steps, Self::for_keys_of);
-        // A partition with fewer top-k candidates has no other rows.
-        let were_cut = self.partitions_with(top_k_candidates, &path.partition_by, path.top_k_candidates);
-        let are_full = self.partitions_with(survivors, &path.partition_by_at_end, path.limit);
+        // A partition with fewer top-k candidates, of which none has the last place, has no other rows.
+        let place = path.lane_share.map(|_| self.graph.column(placed, self.graph.width(base)));
+        let were_cut = self.partitions_with(placed, &path.partition_by, place, path.top_k_candidates);
+        let are_full = self.partitions_with(survivors, &path.partition_by_at_end, None, path.limit);
         let partition = self.graph.columns(were_cut)[..path.partition_by.len()].to_vec();
         let short = self.among(JoinKind::Anti, were_cut, &partition, are_full);
 
@@ -63,7 +68,7 @@ impl Builder<'_> {
         self.add(Relation::Union(vec![of_others, of_short]), self.fields(end))
     }
 
-    /// `rank` parts no peers, so any row that is left out comes after all that are not.
+    /// Each is followed by its place. `rank` parts no peers, so any row that is left out comes after all that are not.
     fn top_k_candidates(&mut self, base: NodeId, path: &Path) -> NodeId {
         let shape = Window {
             partition_by: path.partition_by.clone(),
@@ -73,12 +78,12 @@ impl Builder<'_> {
             domain: vec![],
             is_of_groups: false,
             implied_keys: 0,
+            lane_share: path.lane_share,
             calls: Vec::new(),
         };
         let mut ranked = base;
         let place = self.window(&mut ranked, shape, vec![("early_place".into(), numbering(WindowFunction::Rank))]);
-        let first = self.filter(ranked, binary(Operator::LtEq, &place[0], &integer(path.top_k_candidates as i64)));
-        self.add(Relation::Project(first, self.graph.columns(base)), self.fields(base))
+        self.filter(ranked, binary(Operator::LtEq, &place[0], &integer(path.top_k_candidates as i64)))
     }
 
     /// Copies the steps, for these rows. `narrow` gives a join another other side.
@@ -99,12 +104,21 @@ impl Builder<'_> {
         rows
     }
 
-    /// The partitions that have at least so many rows, each followed by how many.
-    fn partitions_with(&mut self, mut rows: NodeId, partition_by: &[Expr], least: usize) -> NodeId {
+    /// The partitions that have at least so many rows, or a `place` that is so late. They are the first columns.
+    fn partitions_with(
+        &mut self,
+        mut rows: NodeId,
+        partition_by: &[Expr],
+        place: Option<Expr>,
+        least: usize,
+    ) -> NodeId {
         let keys = self.append(&mut rows, partition_by.iter().map(|key| ("partition".into(), key.clone())).collect());
-        let sizes = self.aggregate(rows, &keys, vec![("rows".into(), count())]);
-        let size = Expr::column(keys.len(), DataType::Int64);
-        self.filter(sizes, binary(Operator::GtEq, &size, &integer(least as i64)))
+        let last_place = place.map(|it| ("last_place".into(), aggregate(AggregateFunction::MAX, it, &DataType::Int64)));
+        let sizes = self.aggregate(rows, &keys, [("rows".into(), count())].into_iter().chain(last_place).collect());
+        let is_enough = |size: &Expr| binary(Operator::GtEq, size, &integer(least as i64));
+        let either =
+            self.graph.columns(sizes)[keys.len()..].iter().map(is_enough).reduce(|a, b| binary(Operator::Or, &a, &b));
+        self.filter(sizes, either.expect("the rows are counted"))
     }
 
     /// The rows for which some row of `table` begins with `keys`; or, as an anti join, for which none does.

@@ -1,6 +1,6 @@
 //! Finds the way down from a ranking to the rows that already say in what order it will put them.
 
-use baton_plan::{Expr, JoinKind, Limit, NodeId, Relation, Scope, Sizing, SortKey, columns_of, try_inline};
+use baton_plan::{Expr, JoinKind, Limit, NodeId, Relation, Scope, Sizing, SortKey, Strategy, columns_of, try_inline};
 
 use super::totals::Totals;
 use crate::analysis::Facts;
@@ -11,6 +11,10 @@ const LEAST_JOINED_ROWS: f64 = 20_000.0;
 const LEAST_ROWS_PER_TOP_K_CANDIDATE: f64 = 2.0;
 /// Besides twice the limit, as chance alone would often leave a very short queue short.
 const SPARE_TOP_K_CANDIDATES: usize = 10;
+/// Where the first rows crowd on a few workers, the versions that are under way each do the whole join before the lanes
+/// give their shares up. That is risked only for a share of at most this part of the candidates, and for so many iterations.
+const SHARE_PART: usize = 4;
+const LEAST_SHARING_ITERATIONS: u64 = 16;
 
 /// Nodes between a **base** and a ranking. Each row that comes out of them stems from one row of the base, and has its
 /// partition and the first values of its order. None can fail, so no error is lost with a row that is left out.
@@ -28,6 +32,8 @@ pub(super) struct Path {
     pub limit: usize,
     /// How many are tried first.
     pub top_k_candidates: usize,
+    /// How many of those a lane sends, if not all.
+    pub lane_share: Option<usize>,
 }
 
 /// One node of a path.
@@ -64,7 +70,19 @@ impl Path {
         let spare = if is_forced { 1 } else { limit.checked_add(SPARE_TOP_K_CANDIDATES)? };
         let top_k_candidates = i32::try_from(limit.checked_add(spare)?).ok()? as usize;
         let partition_by_at_end = partition_by.clone();
-        let mut path = Self { steps: Vec::new(), partition_by, order_by, partition_by_at_end, limit, top_k_candidates };
+        let lane_share = match sizing.strategy {
+            Strategy::Random(seed) if is_forced => (seed % 4 == 3).then_some(limit.div_ceil(4 - seed as usize / 4 % 4)),
+            _ => lane_share(top_k_candidates, sizing.workers).filter(|_| graph.iterations >= LEAST_SHARING_ITERATIONS),
+        };
+        let mut path = Self {
+            steps: Vec::new(),
+            partition_by,
+            order_by,
+            partition_by_at_end,
+            limit,
+            top_k_candidates,
+            lane_share,
+        };
 
         let mut best = None;
         while is_private(facts, readers, node) && !graph.nodes[node].can_fail() {
@@ -119,10 +137,19 @@ impl Path {
         // Peers are top-k candidates together, so there must not be crowds of them.
         let places = base.groups(self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.value)));
         let lanes = (sizing.workers * sizing.threads) as f64;
+        let sent = self.lane_share.unwrap_or(self.top_k_candidates) as f64;
         facts.estimates[joined].rows >= LEAST_JOINED_ROWS
-            && base.rows / lanes >= base.groups(&self.partition_by) * top_k_candidates * LEAST_ROWS_PER_TOP_K_CANDIDATE
+            && base.rows / lanes >= base.groups(&self.partition_by) * sent * LEAST_ROWS_PER_TOP_K_CANDIDATE
             && base.rows <= places * top_k_candidates
     }
+}
+
+/// More of a partition's candidates than a worker has by chance, if that is few. Its lanes may divide its rows in any way.
+fn lane_share(top_k_candidates: usize, workers: usize) -> Option<usize> {
+    let mean = top_k_candidates as f64 / workers.max(1) as f64;
+    // Rows that rank alike often lie together, as those of one large provider do.
+    let spare = (top_k_candidates / 10).max(4);
+    Some((mean + 4.0 * mean.sqrt()).ceil() as usize + spare).filter(|share| share * SHARE_PART <= top_k_candidates)
 }
 
 /// Whether a node is computed in each version for just one reader, which may then ask for less of it.
