@@ -43,8 +43,12 @@ impl Timeline {
         self.entries.push_back(Entry { version, opened_s: now_s, ended_s: None, busy_s: 0.0 });
     }
 
+    /// Loop End's jobs may outlast the version on this worker, and are then no part of its time.
     pub fn add_job(&mut self, version: Version, busy_s: f64) {
-        self.entry(version).into_iter().for_each(|entry| entry.busy_s += busy_s);
+        self.entry(version)
+            .filter(|entry| entry.ended_s.is_none())
+            .into_iter()
+            .for_each(|entry| entry.busy_s += busy_s);
     }
 
     pub fn end(&mut self, version: Version, now_s: f64) {
