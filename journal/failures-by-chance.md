@@ -27,6 +27,27 @@ An independent check reviewed each change to a test. It refused one new assertio
 The harness had flaws that only a busy host shows. At 4,500 new processes and threads a second, process ids come round every few seconds. So a wait for a dead child's id could
 wait for a stranger, and PostgreSQL refused to start. Each killed PostgreSQL also left a segment of shared memory, of which a host has 4,096.
 
+## Measuring the margins
+
+A test of an idle worker's size then failed on a slower machine, by 2 MB. Repeating a test says little of that, as it passes every time until it does not. So about 500 tests, the newest and those with a
+threshold on memory, ran with pytest's `enable_assertion_pass_hook`, which logs both sides of each comparison, and with a log of every long wait. The host's load was 45 to 150, and none failed.
+
+| nearest to its limit | measured | limit |
+| --- | --- | --- |
+| a worker with 256 MiB and a state of 45 MiB | 357 to 362 MiB | 386 |
+| a run that would like far more than 128 MiB | 110 to 116 MiB | 128 |
+| a run that grows without end, in 128 MiB | 229 MiB | 258 |
+| Kafka's readers under a quota, which sets their pace | 129 to 159 s | 240 |
+
+The first three include the program's own pages, so a larger binary eats their margin. Reading found what the runs did not:
+
+| race | mend |
+| --- | --- |
+| A late read of S3 is sent again, and a test took the copy for the run's read. | [Baton's](stalled-reads.md), for a 500. The test's for a 403, which is an answer: its fault now begins once a read has been answered. |
+| A query of under a second had to be seen at work, or the test waited in vain. | The test asks again if it has missed it. |
+| A query that is to pass its limit on output could first pass that of 2 s. | Each limit has its own cluster. |
+| A job that ended after its version counted for it, so a worker could be busy for longer than the version took. | Such a job no longer counts. |
+
 ## Wrong guesses
 
 We took the first of these for a race between a crash's report and a delivery's takeover, or for a wait in the catalog. That race exists and is mended, but it was not the cause.

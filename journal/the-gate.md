@@ -90,3 +90,15 @@ Only two tests under Valgrind failed, [and not by chance](checking-unsafe-code.m
 The timed tests also passed beside other work that brought the load to 380.
 
 No schedule helps if the host takes nearly all processor time. At 88%, `proof_of_a_guarded_function`, which takes 8 s alone, once missed its minute.
+
+## Long tails
+
+With 5,500 tests the gate took 1,034 s with everything built, of which `timed` had 764. Its longest tests looked like stalls of Baton, and were not.
+
+| test | before | cause | now, on five busy cores |
+| --- | --- | --- | --- |
+| two rolling restarts, and the heirs of a lost share | 137 to 294 s; 87 s | The fleet took 6 s and saved 4,500 versions, which the oracle replayed one by one. NumPy now checks them all, and the oracle checks NumPy. | 12 to 15 s; 11 s |
+| scikit-learn's boosted histograms | 189 to 340 s | Probably OpenMP, whose thread for each core spins at every barrier. Test processes now give it one. | under 1 s |
+
+Work stealing may also begin a test of two minutes last. The four longest now have a stage of their own, on the processes that `on_disk` leaves free 300 s before the end, so no more tests run at once than before.
+By these figures `timed` loses about 1,200 of its 12,000 process-seconds. The whole gate was not timed for this entry. What is left is broad: 2,500 tests that each start a cluster.

@@ -31,6 +31,7 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "alone: takes so much memory that `scripts/test` runs one such test at a time")
     config.addinivalue_line("markers", "two_survivors: two machines carry on, so the fleet has no spare machines")
     config.addinivalue_line("markers", "quiet: computes against the clock, so `scripts/test` runs nothing beside it")
+    config.addinivalue_line("markers", "long: takes minutes, so `scripts/test` does not let it be the last to begin")
     config.addinivalue_line("markers", "on_disk: needs real syncs, inodes or counts of written bytes")
     config.addinivalue_line("markers", "answers: uses the shared clusters, on which nothing fails and nothing is timed")
 

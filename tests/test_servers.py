@@ -43,6 +43,7 @@ def withstands(cluster, run, role, names, ca=None):
     return status
 
 
+@pytest.mark.long
 def test_floods_on_a_secured_cluster(tmp_path):
     with SecuredCluster(tmp_path, 2) as cluster:
         run = FedRun(cluster.analyst("ann"), cluster.data / "run")

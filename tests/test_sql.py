@@ -227,11 +227,18 @@ def test_a_worker_dies_before_the_first_row(own, claims, victim):
     workers = cluster.nodes("worker")
     query = "SELECT sum(claim_id % (n + 1)) FROM 'claims/', range(2000) AS t(n)"
     asking = Client(",".join(worker["address"] for worker in workers), 3)
-    with asking.stream("sql", query, "--data", claims, "--workers", 3, "--format", "arrow") as command:
-        await_epochs(workers, 1)
-        os.kill(workers[victim]["pid"], signal.SIGKILL)
-        assert tuples(pa.ipc.open_stream(command.stdout).read_all()) == by_duckdb(query, claims)
-    assert command.returncode == 0
+
+    def kill_in_a_query():
+        """It takes under a second, so on a busy host it may end unseen."""
+        with asking.stream("sql", query, "--data", claims, "--workers", 3, "--format", "arrow") as command:
+            wait_for("its epoch", lambda: all(epochs(it) == 1 for it in workers) or command.poll() is not None)
+            if is_killed := command.poll() is None:
+                os.kill(workers[victim]["pid"], signal.SIGKILL)
+            assert tuples(pa.ipc.open_stream(command.stdout).read_all()) == by_duckdb(query, claims)
+        assert command.returncode == 0
+        return is_killed
+
+    wait_for("a kill in a query", kill_in_a_query)
     del workers[victim]
     await_epochs(workers, 0)
     assert cluster.command("status", "--json").stdout == ""
@@ -264,8 +271,9 @@ def test_ctrl_c_ends_the_work_on_every_worker(own, claims):
 
 
 def test_the_limits_of_a_run(tmp_path, claims):
-    with Cluster(tmp_path, 2, "--max-run-time", "2s", "--max-run-output", "1KiB") as cluster:
+    with Cluster(tmp_path / "time", 2, "--max-run-time", "2s") as cluster:
         assert "--max-run-time" in cluster.command("sql", ENDLESS, "--data", claims, check=False).stderr
+    with Cluster(tmp_path / "output", 2, "--max-run-output", "1KiB") as cluster:
         assert "--max-run-output" in cluster.command("sql", "SELECT * FROM range(1000)", check=False).stderr
 
 

@@ -26,6 +26,7 @@ SCRATCH = tempfile.TemporaryDirectory(prefix="baton-", dir=MEMORY_FOLDER if HAS_
 os.chmod(SCRATCH.name, 0o755)
 OFF_THE_DISK = ["env", f"TMPDIR={SCRATCH.name}"]
 
+LOGS = Path("target/gate")
 BUILD = ["cargo", "build", "--release", "--workspace", "--bins", "--example", "simulate"]
 NEXTEST = [*OFF_THE_DISK, ".venv/servers/bin/cargo-nextest", "nextest", "run", "--release"]
 
@@ -52,14 +53,15 @@ def pytest(marks: str, processes: int, paths: Sequence[str] = ("tests",)) -> lis
 
 def python_tests() -> list[Stage]:
     """The kinds that tests/conftest.py tells apart. A small machine takes them in turn, after all else."""
-    marks = {"timed": "not (answers or alone or quiet or on_disk)"}
+    marks = {"timed": "not (answers or alone or quiet or on_disk or long)"}
 
     def stage(name: str, processes: int, after: Sequence[str] = ()) -> Stage:
         place = [] if name == "on_disk" else OFF_THE_DISK
-        return Stage(name, [*place, *pytest(marks.get(name, name), processes)], needs=["setup", "build"], after=after)
+        command = [*place, *pytest(marks.get(name, name), processes), f"--junitxml={LOGS / name}.xml"]
+        return Stage(name, command, needs=["setup", "build"], after=after)
 
     rust = [*BUSY_RUST, "rust-tests"]
-    kinds = ["answers", "timed", "on_disk"]
+    kinds = ["answers", "timed", "on_disk", "long"]
     quiet = stage("quiet", 1, [*rust, *kinds, "alone"])
     if len(CORES) < LEAST_CORES_TO_OVERLAP:
         in_turn = [stage(name, 2, [*rust, *kinds[:place]]) for place, name in enumerate(kinds)]
@@ -68,6 +70,7 @@ def python_tests() -> list[Stage]:
         stage("answers", len(CORES) * 3 // 8),
         stage("timed", len(CORES) // 2, BUSY),
         stage("on_disk", len(CORES) // 8, BUSY),
+        stage("long", len(CORES) // 8, ["on_disk"]),
         stage("alone", 1, () if HAS_ROOM_FOR_ALL else [*rust, *kinds]),
         quiet,
     ]
@@ -108,4 +111,4 @@ def likely(since: str) -> list[Stage]:
 
 chosen = likely(sys.argv[1]) if sys.argv[1:] else everything()
 with SCRATCH:
-    sys.exit(0 if Schedule(chosen, Path("target/gate")).run() else 1)
+    sys.exit(0 if Schedule(chosen, LOGS).run() else 1)

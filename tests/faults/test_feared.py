@@ -9,6 +9,7 @@ from . import feared
 MIB = 2**20
 
 
+@pytest.mark.long
 def test_a_skewed_join_holds_few_bytes_however_large_the_data(cache, tmp_path):
     def held(claims, name, **variables):
         data = claims_data(cache, claims)

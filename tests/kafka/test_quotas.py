@@ -2,11 +2,14 @@
 
 import json
 
+import pytest
+
 from harness import Cluster
 
 from .topics import Topic
 
 
+@pytest.mark.long
 def test_readers_that_starve_each_other_of_a_quota_are_not_given_up(broker, tmp_path):
     topic = Topic(broker, tmp_path, 8)
     topic.send(*[(id % 8, 0, json.dumps({"id": id, "notes": "x" * 1000})) for id in range(24_000)])

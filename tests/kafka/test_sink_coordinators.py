@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 from harness import Cluster, wait_for
 from harness.kafka import Kafka, SecondBroker
 
@@ -11,6 +13,7 @@ from .test_sinks import LINGERING, Stream, ends, group_of
 OFFSETS = "__consumer_offsets"
 
 
+@pytest.mark.long
 def test_a_coordinator_is_cut_off_and_gives_an_old_mark_and_then_the_other_dies(tmp_path):
     with Kafka(tmp_path / "new") as new, SecondBroker(tmp_path / "old", new) as old:
         new.place(OFFSETS, [2, 1], [2, 1], cleanup_policy="compact")
