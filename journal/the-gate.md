@@ -93,7 +93,7 @@ No schedule helps if the host takes nearly all processor time. At 88%, `proof_of
 
 ## Long tails
 
-With 5,500 tests the gate took 1,034 s with everything built, of which `timed` had 764. Its longest tests looked like stalls of Baton, and were not.
+With 5,700 tests the gate took 1,034 s with everything built, of which `timed` had 764. Its longest tests looked like stalls of Baton, and were not.
 
 | test | before | cause | now, on five busy cores |
 | --- | --- | --- | --- |
