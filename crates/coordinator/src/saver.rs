@@ -18,6 +18,7 @@ use baton_protocol::{
     },
     codec::worth_sharing,
     ledger::{Cut, Ending, Ledger},
+    reasons::Reason,
     record::{RunRecord, Saved},
     stored,
 };
@@ -110,13 +111,14 @@ impl<'a> Saver<'a> {
         if self.lease.record().saved.is_none() && !waits_for_saving {
             let _ = timeout(CHECKPOINT_GAP, ledger.until(Ledger::is_ending)).await;
         }
+        let mut overtaken = None;
         loop {
             let cut = ledger.wait(Ledger::cut).await;
             if !cut.versions.is_empty() {
                 self.lease.reservation.note_prepared();
             }
             let ending = cut.ending.clone();
-            let saved = if cut.versions.is_empty() { None } else { Some(self.write(cut).await) };
+            let saved = if cut.versions.is_empty() { overtaken.take() } else { Some(self.write(cut).await) };
             if let Some(replay) = self.replay {
                 if ending.is_some() || self.head.version == replay.saved.head.version {
                     let unconfirmed = self.lease.old_batches.unconfirmed();
@@ -124,6 +126,9 @@ impl<'a> Saver<'a> {
                     return self.record(saved, ending.as_ref(), end).await.map(drop);
                 }
                 *self.loop_end.replayed.lock() = saved;
+            } else if ending.is_none() && !self.confirm_last_commit().await {
+                overtaken = saved;
+                continue;
             } else if !self.commit(saved, ending.as_ref()).await? || ending.is_some() {
                 return Ok(());
             }
@@ -141,14 +146,26 @@ impl<'a> Saver<'a> {
         }
     }
 
+    /// Comes between two commits, so that a run whose versions cannot be released pauses, or moves to a worker that can release
+    /// them. That takes a dozen round trips, and one that ends has nothing left to pause. So this gives `false` as soon as the
+    /// loop has ended, unless it has met an obstacle, and the last commit then stands for both.
+    async fn confirm_last_commit(&self) -> bool {
+        let is_obstructed = AtomicBool::new(false);
+        let note = |obstacle: Option<Reason>| {
+            is_obstructed.fetch_or(obstacle.is_some(), Relaxed);
+            self.loop_end.note_obstacle(None, obstacle);
+        };
+        let is_over = |ledger: &Ledger<_, _>| ledger.is_ending() && !self.has_stream && !is_obstructed.load(Relaxed);
+        tokio::select! {
+            biased;
+            () = self.loop_end.ledger.until(is_over) => false,
+            () = self.lease.confirm(note) => true,
+        }
+    }
+
     /// Gives whether it could.
     async fn commit(&mut self, saved: Option<Saved>, ending: Option<&Ending>) -> Result<bool, Deposed> {
         let before = self.lease.record().saved_version();
-        // So that a run whose versions cannot be released pauses, or moves to a worker that can release them. One
-        // that ends with its first checkpoint has nothing left to pause.
-        if saved.is_some() && (before > 0 || ending.is_none()) {
-            self.lease.confirm(|obstacle| self.loop_end.note_obstacle(None, obstacle)).await;
-        }
         let Lease { service, run, epoch, .. } = self.lease;
         let error_file = match ending {
             Some(Ending::Failed(failure)) => Some(

@@ -7,8 +7,8 @@ use std::{
 
 use axum::http::Response;
 use etcd_client::{
-    Channel, Client, Compare, ConnectOptions, KeyValue, KvClient, StatusResponse, Txn, TxnOp, TxnOpResponse,
-    TxnResponse, WatchClient, WatchOptions, WatchStream,
+    Channel, Client, Compare, ConnectOptions, GetOptions, KeyValue, KvClient, StatusResponse, Txn, TxnOp,
+    TxnOpResponse, TxnResponse, WatchClient, WatchOptions, WatchStream,
 };
 use tokio::{sync::OnceCell, time::timeout};
 use tonic::ConnectError;
@@ -160,6 +160,13 @@ impl Endpoint {
     /// with a quorum.
     pub async fn read(&self, operations: &[TxnOp]) -> Result<Reply, Failure> {
         self.transact(&[], operations, &[]).await
+    }
+
+    /// What the member has carried out so far, without a word to the others. The `operations` must all be serializable reads.
+    pub(super) async fn read_locally(&self, operations: &[TxnOp]) -> Result<Reply, Failure> {
+        let stamp = TxnOp::get(STAMP, Some(GetOptions::new().with_serializable()));
+        let transaction = Txn::new().and_then([operations, &[stamp]].concat());
+        self.reply(&self.finish(self.clients().await.transactions.clone().txn(transaction)).await?)
     }
 
     pub(super) async fn watch(&self, start: String, options: WatchOptions) -> Result<WatchStream, Failure> {

@@ -17,6 +17,11 @@ pub(super) fn read_revisions(ranges: &[Range], writes: i64) -> Vec<TxnOp> {
     ranges.iter().map(|range| read(REVISIONS, range, writes)).collect()
 }
 
+/// Reads the revision that one member has of a key, which may be out of date.
+pub(super) fn read_local_revision(key: &str) -> TxnOp {
+    TxnOp::get([REVISIONS, key].concat(), Some(GetOptions::new().with_serializable()))
+}
+
 /// Reads the values of those `ranges` that ask for them.
 pub(super) fn read_values(ranges: &[Range]) -> Vec<TxnOp> {
     ranges.iter().filter(|range| !range.is_keys_only).map(|range| read(VALUES, range, NOW)).collect()

@@ -10,7 +10,7 @@ use super::{
     CONFIRMING_MEMBERS, Client, Seen, dissent,
     endpoint::{Endpoint, FULL, Failure, Reply},
     full,
-    operations::{self, NOW, is_at, read_revisions, revisions},
+    operations::{self, NOW, is_at, read_local_revision, read_revisions, revisions},
     unless_out_of_step,
 };
 use crate::{Catalog, Condition, Entry, Range, Revision, Unavailable, Write, http::CALL_WITHIN};
@@ -189,8 +189,22 @@ impl Client {
         };
         let keys = &Vec::from_iter(evidence.iter().map(|(key, _)| Range::key(key)));
         let operations = &[NOW, writes].map(|moment| read_revisions(keys, moment)).concat();
+        // Only this write can have brought its revisions to a member. So one that has them need not ask the others whether it is
+        // up to date, which takes one or two round trips more.
+        let proofs = claims.iter().map(|(transaction, claim)| transaction.proof.filter(|_| claim.has_written));
+        let proofs = &Option::<Vec<_>>::from_iter(proofs);
         let ask = |member| {
             unless_out_of_step(async move {
+                if let Some(proofs) = proofs {
+                    let own = Vec::from_iter(proofs.iter().map(|proof| Some(proof.revision)));
+                    let reads = Vec::from_iter(proofs.iter().map(|proof| read_local_revision(&proof.key)));
+                    let reply = Endpoint::read_locally(member, &reads).await?;
+                    let found =
+                        revisions(&reply.found).map(|found| Vec::from_iter(found.iter().map(|it| revision_of(it))));
+                    if found.as_ref() == Some(&own) && reply.stamp.incarnation() == incarnation {
+                        return Ok((own.repeat(2), true));
+                    }
+                }
                 let reply = Endpoint::read(member, operations).await?;
                 let found = revisions(&reply.found).filter(|found| found.len() == 2 * keys.len());
                 let found =
