@@ -148,6 +148,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [small-beside-giants](small-beside-giants.md): One machine for a brief run; memory that short runs never wait for; a bound on clients' searches.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
 - [a-rush-of-tiny-runs](a-rush-of-tiny-runs.md): Calls of the catalog share requests, so throughput no longer falls under overload. It is still far from its aim.
+- [widths-under-load](widths-under-load.md): Wide runs that crowd a fleet are narrowed to common placements, and only so many go at once.
+- [round-trips-of-a-short-run](round-trips-of-a-short-run.md): On a congested network a short run was 70 round trips, most of them the catalog's.
 - [the-slowest-small-runs](the-slowest-small-runs.md): Stalled reads, elections and slow machines make the tail; runs count for their measured memory.
 - [replacing-machines](replacing-machines.md): A stopped worker retires once the fleet has its size without it; how a slow one shows; priority.
 - [the-days-benchmark](the-days-benchmark.md): How `bench/day` finds the time alone, the right answer and the offered load, and where it is kind.

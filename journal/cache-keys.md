@@ -75,7 +75,7 @@ way is taken, and not the rows.
 | rule cache between epochs (`runtime/src/memory/rules.rs`) | a run | the run, and the digest of its workflow, parameters and inputs | **fixed** |
 | DataFusion's computed columns | a query | their names | **fixed**, but see below |
 | graphs and plans (`submission/src/plans.rs`) | the process | digest of the serialized workflow, query, parameters and inputs; the whole `Sizing`; a revised plan is not kept. A graph's key leaves out the inputs' fingerprints, which are added when it is planned | exact |
-| a workflow's input paths, and the result of its dry run (the same file) | the process | digest of its text and of the names of the models that are sent with it; the same key as its graph | exact |
+| a workflow's input paths, and the result of its dry run, with plans or without (the same file) | the process | digest of its text and of the names of the models that are sent with it; the same key as its graph | exact |
 | submissions (`submission/src/cache.rs`), checkpoint files | the process, the disk | digest of their bytes | exact |
 | decoded footers (`connectors/src/format/parquet/footer.rs`) | the process | the path, the offset and all the bytes of the footer, which are read and checked each time; whether statistics are kept | exact |
 | equal operators (`sql/src/algebra/emit.rs`, `optimizer/src/rewrite/merge.rs`, `cut/draft.rs`) | a plan | the whole operator with its inputs and types, by derived equality | exact |

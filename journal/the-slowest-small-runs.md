@@ -80,3 +80,6 @@ Each was played once on four cores, while others loaded the host unevenly: a lon
 
 **The aims of 3 and 2 are missed, and most of these figures got worse.** Noise and harm have not been told apart; that needs turns on ten quiet cores. With ten workers on four cores the kernel shares out the time, where Baton believes that it does.
 Three of the day's four slowest small runs came just as a machine was killed. The slowest, at 17, came in three seconds in which every run was slow, for a cause that was not found.
+
+To tell them apart, b5b3acb8 and 5dbb115f then played those runs in turns, with six workers on six cores, 2.4 million claims and no kill. The worst 99th percentile was 4.2, 5.4 and 8.7 for the old build, and 7.4, 4.2 and 6.3 for the new.
+So the old one is as far from its 2.2 on this host, and **no harm shows, though a small one would not.** Compilers shared those cores: Linux divides them by session, whatever a process's niceness.

@@ -11,7 +11,10 @@ use baton_protocol::{
 };
 use baton_store::Store;
 use bytes::Bytes;
-use futures::{FutureExt, future::select_ok};
+use futures::{
+    FutureExt,
+    future::{join, select_ok},
+};
 
 use crate::{
     pieces,
@@ -34,10 +37,12 @@ impl SubmissionStore {
     /// Gives what [`Registry::create`] is then to write to the catalog, which may be nothing.
     pub async fn save(&self, record: &RunRecord, bytes: &Bytes) -> Result<Bytes, String> {
         let fleet = &self.registry.fleet;
-        self.room.check().await.map_err(|error| error.to_string())?;
-        if bytes.len() > MOST_SUBMISSION_BYTES {
-            // The number of its copies goes by the number of machines.
-            fleet.refresh().await.map_err(|error| error.to_string())?;
+        let is_large = bytes.len() > MOST_SUBMISSION_BYTES;
+        // The number of its copies goes by the number of machines.
+        let refresh = async { if is_large { fleet.refresh().await.map(drop) } else { Ok(()) } };
+        let (room, refreshed) = join(self.room.check(), refresh).await;
+        room.and(refreshed).map_err(|error| error.to_string())?;
+        if is_large {
             let saved = self.store.put(&record.run, record.large_submission_file(), bytes.clone()).await;
             saved.map_err(|error| format!("too few workers to keep the submission: {error}"))?;
             return Ok(Bytes::new());

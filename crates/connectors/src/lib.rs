@@ -59,7 +59,7 @@ pub use listing::{ListedBytes, limit_listings};
 pub use mapping::ColumnMapping;
 pub use objection::{Ground, Objection, advice, mended_keys};
 pub use probe::Probe;
-pub use prune::prune;
+pub use prune::{prune, prune_and_pin};
 pub use reader::{Reader, read};
 pub use root::{answers, is_bucket, is_folder, needs_confirmation, places_of_table, poll_gap, resolve_root};
 pub use snapshot::{
@@ -78,7 +78,7 @@ pub use source::{
         kafka_connections, resume, use_kafka_clusters,
     },
     model::sent_model,
-    table::pins::{files_stamp, list_logged, log_stamp, pin_objects},
+    table::pins::{files_stamp, list_logged, log_stamp},
 };
 pub use split::{Cut, Split, split, split_like};
 pub use store::{

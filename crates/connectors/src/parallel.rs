@@ -6,6 +6,7 @@ use std::{
 };
 
 use baton_host::while_others_compute;
+use parking_lot::Mutex;
 
 const MAX_THREADS: usize = 16;
 
@@ -18,7 +19,24 @@ pub(crate) fn map<T: Sync, R: Send>(items: &[T], grain: usize, work: impl Fn(&T)
     map_on(threads, items, work)
 }
 
-/// The same, on so many threads.
+/// Does `work`, and meanwhile the `other` on a thread of its own.
+pub(crate) fn beside<R>(other: impl FnOnce() + Send, work: impl FnOnce() -> R) -> R {
+    let other = Mutex::new(Some(other));
+    let do_other = || {
+        let other = other.lock().take();
+        other.into_iter().for_each(|other| other());
+    };
+    thread::scope(|scope| {
+        let (helper, result) = (thread::Builder::new().spawn_scoped(scope, do_other), work());
+        match helper {
+            Ok(helper) => while_others_compute(|| helper.join()).unwrap_or_else(|it| std::panic::resume_unwind(it)),
+            Err(_) => do_other(),
+        }
+        result
+    })
+}
+
+/// As [`map`], on so many threads.
 pub(crate) fn map_on<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     let next = AtomicUsize::new(0);
     let take_turns = || -> Vec<(usize, R)> {

@@ -12,7 +12,7 @@ use crate::{
     file::{KeptGroups, Layout, Selection, fingerprint},
     format::{Opener, parquet, parquet::Footer},
     parallel,
-    source::{self, Source},
+    source::{self, Source, table::pins::pin_objects},
     split::scale,
 };
 
@@ -21,6 +21,15 @@ const SAMPLE_FILES: usize = 256;
 
 /// Applies the `spec`'s filter to the files that are still read, and brings the snapshot's facts into line with those that are left.
 pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<(), InputError> {
+    prune_and(root, spec, snapshot, false)
+}
+
+/// The same, and if they are a table's in a bucket, pins each to its ETag.
+pub fn prune_and_pin(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<(), InputError> {
+    prune_and(root, spec, snapshot, snapshot.is_table_in_bucket())
+}
+
+fn prune_and(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, pins: bool) -> Result<()> {
     let mut files = std::mem::take(&mut snapshot.files);
     let (mut kept, mut bounds) = (Vec::new(), ColumnBounds::new());
     if spec.filter != Filter::ALWAYS && !spec.is_model {
@@ -45,8 +54,14 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
     let before = std::mem::replace(&mut snapshot.pruned, count(&files, all_rows, &spec.filter));
     snapshot.partition_bounds = bounds;
     snapshot.rows = all_rows - snapshot.pruned.rows;
-    if snapshot.pruned != before && snapshot.pruned.files + before.files > 0 {
-        guess_again(root, spec, snapshot, &files);
+    let ends = ends(&files).filter(|_| snapshot.pruned != before && snapshot.pruned.files + before.files > 0);
+    let mut guess = |ends: Vec<File>| _ = guess_again(root, spec, snapshot, &ends);
+    match ends {
+        // Each waits for the bucket.
+        Some(ends) if pins => parallel::beside(|| guess(ends), || pin_objects(root, &mut files))?,
+        Some(ends) => guess(ends),
+        None if pins => pin_objects(root, &mut files)?,
+        None => {}
     }
     if snapshot.pruned.rows > 0 {
         parquet::guess_from_bounds(snapshot, &kept);
@@ -62,7 +77,14 @@ pub fn prune(root: &str, spec: &InputSpec, snapshot: &mut Snapshot) -> Result<()
 }
 
 /// Keys grow with time, so a few days have few of them. By the whole input's, a join of two subsets would seem to drop most rows.
-fn guess_again(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, files: &[File]) -> Option<()> {
+fn guess_again(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, ends: &[File]) -> Option<()> {
+    let source = source::open(ends[0].root_or(root)).ok()?;
+    parquet::guess_from_ends(snapshot, spec, &Opener::Store(source.store()?), ends);
+    Some(())
+}
+
+/// The first and the last of the files that are left.
+fn ends(files: &[File]) -> Option<Vec<File>> {
     let place = |file: &&File| {
         // So that day 999 comes before day 1000.
         let values = file.part.partition.iter().map(|(_, value)| (value.as_ref().map(String::len), value.clone()));
@@ -71,9 +93,7 @@ fn guess_again(root: &str, spec: &InputSpec, snapshot: &mut Snapshot, files: &[F
     let left = files.iter().filter(|file| !file.is_pruned() && matches!(file.layout, Layout::RowGroups { .. }));
     let mut ends = vec![left.clone().min_by_key(place)?.clone(), left.max_by_key(place)?.clone()];
     ends.dedup();
-    let source = source::open(ends[0].root_or(root)).ok()?;
-    parquet::guess_from_ends(snapshot, spec, &Opener::Store(source.store()?), &ends);
-    Some(())
+    Some(ends)
 }
 
 struct Pruning<'a> {

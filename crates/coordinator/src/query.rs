@@ -37,6 +37,9 @@ const BACKOFF_STEP: Duration = Duration::from_millis(50);
 const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
 /// So many pieces of the answer are on their way to the coordinator.
 const PIECES_AHEAD: usize = 12;
+/// A brief query ranks as if it had this part of its work. The guess is that for a run, which prepares many columns and
+/// mostly has to fetch them. If it proves long after all, each worker ranks it by the time that it has taken.
+const BRIEF_DIVISOR: u32 = 16;
 
 /// Why an epoch has not given the whole answer.
 enum Stop {
@@ -155,7 +158,9 @@ impl Answering<'_> {
         let _epoch = Epoch { service, fence, called: &called };
         let tracks_errors = record.tracks_errors || service.tuning.always_tracks_errors;
         let loop_end = Arc::new(LoopEnd::new(worker_group.len(), tracks_errors));
-        let backlog = || reservation.map_or_else(|| submission.demand.work.total(), |it| it.outlook().backlog);
+        let divisor = if submission.demand.is_brief() { BRIEF_DIVISOR } else { 1 };
+        let backlog =
+            || reservation.map_or_else(|| submission.demand.work.total(), |it| it.outlook().backlog) / divisor;
 
         let heartbeat = async |other: Rank| -> Result<Infallible, RetryableFailure> {
             loop {

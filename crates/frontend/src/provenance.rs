@@ -63,9 +63,10 @@ impl Worker {
         let entry = self.parts.registry.get(id).await.map_err(unavailable)?;
         self.with_submission(self.existing(&entry, id).await?, move |run, submission| {
             let names = submission.definition.input_names();
-            let all = names.iter().zip(&submission.inputs);
+            let pruned = Vec::from_iter(submission.inputs.iter().map(|input| input.pruned.files()));
+            let all = names.iter().zip(&submission.inputs).zip(&pruned);
             let all =
-                all.flat_map(|(name, input)| input.files.iter().chain(&input.pruned).map(move |file| (name, file)));
+                all.flat_map(|((name, input), pruned)| input.files.iter().chain(&**pruned).map(move |it| (name, it)));
             let files = all
                 .clone()
                 .skip(offset)
@@ -109,7 +110,8 @@ pub(crate) fn fixed_input(
     snapshot: &Snapshot,
     listed: usize,
 ) -> FixedInput {
-    let (PinnedInput { scope, files, pruned, .. }, schema) = (pinned, snapshot.schema());
+    let (PinnedInput { scope, files, .. }, schema) = (pinned, snapshot.schema());
+    let pruned = &*pinned.pruned.files();
     FixedInput {
         path: scope.path.clone(),
         version: snapshot.table.as_ref().map(|table| table.version),

@@ -266,12 +266,8 @@ pub(crate) async fn narrow(
     let names = schema.fields().iter().map(|field| field.name());
     let columns = Vec::from_iter(names.filter(|name| !unread.contains(name)).cloned());
     let (spec, read, is_table) = (source.spec.clone(), columns.clone(), source.table.is_some());
-    let has_objects = snapshot.is_table_in_bucket();
     let prune = move |root: &str| {
-        baton_connectors::prune(root, &spec, &mut snapshot)?;
-        if has_objects {
-            baton_connectors::pin_objects(root, &mut snapshot.files)?;
-        }
+        baton_connectors::prune_and_pin(root, &spec, &mut snapshot)?;
         let unpin = |file: &mut File| file.unpin_if_too_narrow(&read).transpose();
         let earlier: Vec<_> = snapshot.files.iter_mut().filter_map(unpin).collect::<Result<_, _>>()?;
         let listed = match is_table {

@@ -68,10 +68,14 @@ pub async fn queue_up(
 
 /// Waits for the turn of a query, whose `record` is in no catalog. It leaves the queue by no longer applying.
 pub async fn admit_unrecorded(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand) -> (Placement, Reservation) {
-    let arrived = Instant::now();
+    let (arrived, mut may_hedge) = (Instant::now(), !demand.is_large(fleet.size(), fleet.me.table_bytes));
     loop {
-        let standing = Standing::Waiting(arrived.elapsed());
-        match apply(fleet, application(fleet, record, record.epoch + 1, demand, standing)).await {
+        let after = |waited| application(fleet, record, record.epoch + 1, demand, Standing::Waiting(waited));
+        let verdict = match std::mem::take(&mut may_hedge) {
+            true => apply_hedged(fleet, after(Duration::ZERO)).await,
+            false => apply(fleet, after(arrived.elapsed())).await,
+        };
+        match verdict {
             Some(Verdict::Go { placement, .. }) => {
                 return (placement.clone(), Reservation::keep(fleet, record, demand, placement));
             }

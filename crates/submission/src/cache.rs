@@ -19,7 +19,7 @@ const MAX_CACHED: usize = 128;
 /// By their encoded size. The one that was loaded last stays, however large it is.
 const MAX_CACHED_BYTES: usize = 32 << 20;
 /// A larger one is not passed from worker to worker.
-const MAX_SENT_BYTES: usize = 64 << 10;
+const MAX_SENT_BYTES: usize = 256 << 10;
 
 /// The stored submissions, of which this worker keeps those that it has used lately.
 pub struct Submissions {

@@ -105,7 +105,7 @@ impl Basis<'_> {
     /// The parent's input at this position, in place of a new survey. It is pruned anew.
     pub(crate) fn surveyed(&self, position: usize, spec: &InputSpec) -> Surveyed {
         let (input, mut snapshot) = (&self.parent.inputs[position], self.parent.definition.inputs[position].clone());
-        snapshot.files = [&input.files[..], &input.pruned].concat();
+        snapshot.files = [&input.files[..], &input.pruned.files()].concat();
         snapshot.captured = input.captured.clone();
         let mut scope = input.scope.clone();
         // A first batch that only gives the columns may be long gone.
@@ -178,7 +178,7 @@ impl Basis<'_> {
         }
         if derived.rows == *rows {
             // Only as many workers find all that their parent's have prepared.
-            derived.demand.workers = demand.workers;
+            (derived.demand.workers, derived.demand.may_narrow) = (demand.workers, demand.may_narrow);
         }
     }
 }
@@ -234,7 +234,7 @@ fn keeps(new: &InputPath, old: &InputPath, snapshot: &Snapshot) -> bool {
 
 /// Whether the pin has partition values, a model or a database's rows, or says how its files' columns are found.
 fn says_more_than_its_files(path: &InputPath, input: &PinnedInput, snapshot: &Snapshot) -> bool {
-    input.files.iter().chain(&input.pruned).any(File::is_in_partition)
+    input.files.iter().chain(&*input.pruned.files()).any(File::is_in_partition)
         || !snapshot.mapping.is_by_name()
         || path.spec.is_model
         || path.spec.service.is_some()
@@ -290,6 +290,7 @@ sinks: {out: {from: s}}
                 work,
                 has_priority: false,
                 measured_bytes: None,
+                may_narrow: false,
             },
             footprint_bytes: 0,
             columns: EmptyTables { state: Vec::new(), sinks: Vec::new() },

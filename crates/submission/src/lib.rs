@@ -34,6 +34,7 @@ mod objections;
 mod outline;
 mod pinning;
 mod plans;
+mod pruned;
 mod query;
 mod reach;
 mod recent;
@@ -57,6 +58,7 @@ pub use crate::{
     dry_run::{DRY_RUN_TASK, Summary},
     kept_types::KeptTypes,
     plans::{MAX_WORKFLOW_BYTES, NoPlan, Plans},
+    pruned::PrunedFiles,
     sources::{Captor, Groups},
     submission::{Definition, Inheritance, PinnedInput, Submission, check},
     text_uses::unlike_text_in,

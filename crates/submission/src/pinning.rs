@@ -16,8 +16,8 @@ use baton_sql::InputPath;
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::{
-    Captor, Definition, PinnedInput, Plans, Summary, dry_run, plans::as_compiled, reach::Reach, sent_models,
-    sources::Cleared,
+    Captor, Definition, PinnedInput, Plans, PrunedFiles, Summary, dry_run, plans::as_compiled, reach::Reach,
+    sent_models, sources::Cleared,
 };
 
 const INPUTS_AT_ONCE: usize = 8;
@@ -111,7 +111,7 @@ impl Pinning<'_> {
         for (position, (input, (scope, origin))) in inputs.iter_mut().zip(scopes).enumerate() {
             let mut snapshot = definition.inputs[position].clone();
             snapshot.files = take(&mut input.files);
-            snapshot.files.append(&mut input.pruned);
+            snapshot.files.extend_from_slice(&input.pruned.files());
             snapshot.files.sort_by(|one, other| one.path.cmp(&other.path));
             let (path, Reach { filter, unread }) = (&self.paths[position], &self.reaches[position]);
             let mut spec = InputSpec { filter: filter.clone(), ..path.spec.clone() };
@@ -140,11 +140,12 @@ impl Pinning<'_> {
             accepted.iter().for_each(|names| snapshot.accept_columns(names));
             cleared.add(&self.paths[position], snapshot)?;
             room.take(&self.paths[position], snapshot)?;
-            (input.pruned, input.files) = take(&mut snapshot.files).into_iter().partition(File::is_pruned);
+            let (pruned, files) = take(&mut snapshot.files).into_iter().partition(File::is_pruned);
+            (input.pruned, input.files) = (PrunedFiles::new(pruned), files);
         }
         drop(pins);
         // A dry run vouches only for plans that are made from the same facts.
-        if as_compiled(definition).inputs == checked.inputs {
+        if summary.is_planned && as_compiled(definition).inputs == checked.inputs {
             return Ok(summary);
         }
         let second = self.plans.check(self.root.turn, definition, || ()).await?;
@@ -161,7 +162,7 @@ pub(crate) fn prune_here(
     definition: &mut Definition,
     inputs: Vec<PinnedInput>,
 ) -> Result<Summary, Refusal> {
-    let summary = dry_run::check(definition.clone(), || ())?;
+    let summary = dry_run::check(definition.clone(), Vec::new(), || ())?;
     for (position, (input, snapshot)) in inputs.into_iter().zip(&mut definition.inputs).enumerate() {
         snapshot.files = input.files;
         baton_connectors::prune(&definition.data, &filtered(paths, position, &summary), snapshot)
@@ -169,7 +170,7 @@ pub(crate) fn prune_here(
         snapshot.files.clear();
     }
     let is_pruned = definition.inputs.iter().any(|input| input.pruned.rows > 0);
-    if is_pruned { dry_run::check(definition.clone(), || ()) } else { Ok(summary) }
+    if is_pruned { dry_run::check(definition.clone(), Vec::new(), || ()) } else { Ok(summary) }
 }
 
 fn filtered(paths: &[InputPath], position: usize, summary: &Summary) -> InputSpec {

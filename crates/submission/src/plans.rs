@@ -22,7 +22,7 @@ use baton_sandbox::{Account, Shortage};
 use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
-    Definition, Summary,
+    Definition, PinnedInput, Summary,
     dry_run::{self, DryRuns, Needs},
     recent::Recent,
     slots::Slots,
@@ -75,6 +75,10 @@ struct Compiled {
     may_compile: Shared<bool>,
     /// Once it has passed one.
     summary: OnceCell<Summary>,
+    /// Whether that has been asked for.
+    is_checked: AtomicBool,
+    /// See [`Plans::check_unpruned`].
+    unpruned: OnceCell<Summary>,
     graph: OnceCell<Result<Arc<Graph>, Vec<Diagnostic>>>,
 }
 
@@ -179,13 +183,29 @@ impl Plans {
         definition: &Definition,
         may_compile: impl FnOnce(),
     ) -> Result<Summary, Refusal> {
+        self.check_unpruned(turn, definition, &[], may_compile).await
+    }
+
+    /// The same, before these `inputs` are pruned. A filter on one with partitions will probably change what the plans are made
+    /// from, so none is made yet.
+    pub(crate) async fn check_unpruned(
+        &self,
+        turn: Turn,
+        definition: &Definition,
+        inputs: &[PinnedInput],
+        may_compile: impl FnOnce(),
+    ) -> Result<Summary, Refusal> {
         let check = self.compiled.get(key_of(&as_compiled(definition)));
+        let has_partitions = |&at: &usize| matches!(&inputs[at].files[..], [first, _, ..] if first.is_in_partition());
+        let prunable = Vec::from_iter((0..inputs.len()).filter(has_partitions));
+        let is_whole = check.is_checked.fetch_or(prunable.is_empty(), Relaxed) || prunable.is_empty();
+        let (made, prunable) = if is_whole { (&check.summary, Vec::new()) } else { (&check.unpruned, prunable) };
         let dry_run = || {
             let (check, definition) = (check.clone(), without_contents(definition));
             let compiled = move || check.may_compile.update(|may_compile| *may_compile = true);
-            self.dry_runs.run(turn, move || dry_run::check(definition, compiled))
+            self.dry_runs.run(turn, move || dry_run::check(definition, prunable, compiled))
         };
-        let mut summary = pin!(check.summary.get_or_try_init(dry_run));
+        let mut summary = pin!(made.get_or_try_init(dry_run));
         tokio::select! {
             biased;
             summary = &mut summary => return summary.cloned(),

@@ -48,7 +48,7 @@ impl Submission {
         }
         let (mut definition, mut pinned) = Definition::new(&request.workflow, data, params, &paths, surveys)?;
         (definition.question, definition.sent_models) = (Some(question), sent);
-        let summary = plans.check(turn, &definition, || ()).await?;
+        let summary = plans.check_unpruned(turn, &definition, &pinned, || ()).await?;
         if let Some((input, rows)) = summary.first_rows.filter(|&(input, _)| scopes[input].1 == Origin::Here) {
             let mut files = std::mem::take(&mut pinned[input].files);
             let shorten = move |root: &str| {
@@ -63,6 +63,8 @@ impl Submission {
         definition.drop_values(&summary);
 
         let mut demand = demand::demand(request, &summary, tuning, &inputs.fleet.known());
+        // Queries that prepare no table would all seem to share theirs, and wait for each other.
+        (demand.tables, demand.may_narrow) = (demand.tables.then(demand.data), false);
         let read = definition.inputs.iter().zip(&summary.inputs_read).filter(|(_, is_read)| **is_read);
         let rows = summary.first_rows.map_or_else(|| read.map(|(input, _)| input.rows).sum(), |(_, rows)| rows);
         // Nothing needs a second copy.

@@ -25,7 +25,7 @@ use baton_sql::{InputFacts, InputPath, Outline, Workflow};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Captor, EDITION, KeptTypes, Plans, Summary, Tuning, demand, derive,
+    Basis, Captor, EDITION, KeptTypes, Plans, PrunedFiles, Summary, Tuning, demand, derive,
     dry_run::{self, VettedPredicates},
     filters,
     pinning::{self, Pinning},
@@ -92,7 +92,7 @@ pub struct PinnedInput {
     pub files: Vec<File>,
     /// Those that its filter has excluded.
     #[serde(default)]
-    pub pruned: Vec<File>,
+    pub pruned: PrunedFiles,
     /// The name of the run's own copy of them, if it has one.
     #[serde(default)]
     pub(crate) copy: Option<Digest>,
@@ -207,7 +207,7 @@ impl Definition {
         let mut inputs: Vec<Snapshot> = pins.into_iter().flatten().collect();
         let take_files = |(input, snapshot): (&InputPath, &mut Snapshot)| PinnedInput {
             scope: InputScope { path: input.spec.path.clone(), ..InputScope::default() },
-            pruned: Vec::new(),
+            pruned: PrunedFiles::default(),
             files: std::mem::take(&mut snapshot.files),
             copy: None,
             copy_until: None,
@@ -378,7 +378,7 @@ impl Submission {
         let define = move || Definition::new(&workflow, &data, params, &listed, pins);
         let (mut definition, mut inputs) = plans.dry_runs.run(turn, define).await?;
         basis.iter().for_each(|basis| basis.shape(&mut definition));
-        let summary = plans.check(turn, &definition, || may_compile(&definition)).await?;
+        let summary = plans.check_unpruned(turn, &definition, &inputs, || may_compile(&definition)).await?;
         let mut reaches = Reach::of_inputs(&summary);
         for params in other_params {
             let other = plans.check(turn, &Definition { params: params.clone(), ..definition.clone() }, || ()).await?;

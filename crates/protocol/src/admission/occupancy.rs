@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Demand, Placement, Policy, WorkerRing, queue::Obstacle, speed_probes::FAST};
+use super::{Demand, Placement, Policy, WorkerRing, queue::Obstacle, readers::Readers, speed_probes::FAST};
 use crate::{Digest, copies::Member};
 
 /// Beside the tables that it shares, a run is taken to need this part of their size for itself.
@@ -122,16 +122,27 @@ impl<'a> Occupancy<'a> {
         }
     }
 
-    /// The placement with room on which the least time is lost, by this run and by others; or else the emptiest.
-    pub fn choose(&self, demand: &Demand, is_cached: impl Fn(&Digest) -> bool) -> Choice {
+    /// The placement of that `width` with room on which the least time is lost, by this run and by others; or else the emptiest.
+    pub fn choose(
+        &self,
+        demand: &Demand,
+        width: usize,
+        readers: &Readers,
+        is_cached: impl Fn(&Digest) -> bool,
+    ) -> Choice {
         let (own, is_brief) = (self.analysts.get(&demand.analyst), demand.is_brief());
+        let readers = Vec::from_iter(readers.of(demand.data).map(|it| (self.positions(it), it.len())));
         let rate = |positions: Vec<usize>| {
             let placement = Vec::from_iter(positions.iter().map(|&position| self.members[position].name.clone()));
             let (keys, threads) = (cache_keys(demand, &placement), self.threads(&positions));
             let is_warm = |key: &Digest| self.counted.contains(key) || is_cached(key);
-            let cold = keys.iter().filter(|key| !is_warm(key)).count();
+            let part_here = |(others, width): &(Vec<usize>, usize)| {
+                positions.iter().filter(|it| others.binary_search(it).is_ok()).count() as f64 / *width as f64
+            };
+            let columns = if is_warm(&keys[0]) { 1.0 } else { readers.iter().map(part_here).fold(0.0, f64::max) };
+            let cold = (1.0 - columns) + f64::from(!is_warm(&keys[1]));
             // Twice the time to prepare, if all is cold, as one more copy also pushes others out of the caches.
-            let warming = demand.work.preparing.as_secs_f64() * cold as f64 / threads as f64;
+            let warming = demand.work.preparing.as_secs_f64() * cold / threads as f64;
             let seconds = demand.work.time_on(threads).as_secs_f64();
             let spared = if is_warm(&keys[1]) { demand.work.preparing.as_secs_f64() / threads as f64 } else { 0.0 };
             let (mut choice, mut cost, mut fullness) = (Choice { placement, ..Choice::default() }, 0.0, (0, 0));
@@ -165,7 +176,7 @@ impl<'a> Occupancy<'a> {
         let all = Vec::from_iter(0..self.workers.len());
         let fast = Vec::from_iter(all.iter().copied().filter(|&it| self.workers[it].slowness == FAST));
         let sets = if fast == all { vec![all] } else { vec![all, fast] };
-        let cut = |workers| ring.placements(workers, demand.workers, |it| self.workers[it].is_available);
+        let cut = |workers| ring.placements(workers, width, |it| self.workers[it].is_available);
         let rated = sets.into_iter().flat_map(cut).map(rate);
         let best = rated.min_by(|(a, _), (b, _)| a.partial_cmp(b).expect("costs are numbers"));
         best.map(|(_, choice)| choice).unwrap_or_default()

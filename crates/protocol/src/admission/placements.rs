@@ -2,7 +2,8 @@
 //!
 //! Each set of data puts the workers in an order of its own, which is cut into placements. So runs over the same data
 //! meet their prepared tables again, runs over other data land elsewhere, and data that many want at once gets more
-//! placements.
+//! placements. Wide placements are cut in the same places for all data, which only says where to look first. Cut in orders of
+//! their own, a few wide runs would touch every placement that the next could get.
 //!
 //! A placement has as few machines as it can, so a death, or a machine that is slow, touches few runs. It has two at
 //! least, of which each notices the other's loss. But in a large fleet a brief run gets one machine: it is mostly a chain
@@ -30,7 +31,7 @@ impl Demand {
 }
 
 /// How many workers most machines have at least, if the fleet is large and that is several.
-fn machine_width(members: &[Member]) -> Option<usize> {
+pub(super) fn machine_width(members: &[Member]) -> Option<usize> {
     let mut counts = BTreeMap::<_, usize>::new();
     members.iter().filter(|it| !it.has_left()).for_each(|it| *counts.entry(&it.machine).or_default() += 1);
     let mut counts = Vec::from_iter(counts.into_values());
@@ -46,6 +47,9 @@ pub struct WorkerRing<'a> {
     places: Vec<u64>,
     /// For each, the least place on its machine.
     machine_places: Vec<u64>,
+    /// For each, the first position on its machine.
+    machine_positions: Vec<u64>,
+    data: Digest,
     most_on_a_machine: usize,
     suits_one_machine: bool,
 }
@@ -59,16 +63,19 @@ impl<'a> WorkerRing<'a> {
             (product >> 64) as u64 ^ product as u64
         };
         let (places, mut machines) = (Vec::from_iter(members.iter().map(place)), BTreeMap::new());
-        for (member, &place) in members.iter().zip(&places) {
-            let (least, count) = machines.entry(&member.machine).or_insert((place, 0));
+        for ((member, &place), position) in members.iter().zip(&places).zip(0..) {
+            let (least, count, _) = machines.entry(&member.machine).or_insert((place, 0, position));
             (*least, *count) = (place.min(*least), *count + 1);
         }
         let machine_places = members.iter().map(|member| machines[&member.machine].0).collect();
-        let most_on_a_machine = machines.values().map(|&(_, count)| count).max().unwrap_or(0);
+        let machine_positions = members.iter().map(|member| machines[&member.machine].2).collect();
+        let most_on_a_machine = machines.values().map(|&(_, count, _)| count).max().unwrap_or(0);
         Self {
             members,
             places,
             machine_places,
+            machine_positions,
+            data: demand.data,
             most_on_a_machine,
             suits_one_machine: demand.suits_one_machine(members),
         }
@@ -117,7 +124,15 @@ impl<'a> WorkerRing<'a> {
             placement
         };
         let has_enough = (1..=order.len()).contains(&width);
-        if has_enough { (0..order.len()).step_by(width).map(placement).collect() } else { Vec::new() }
+        if !has_enough {
+            return Vec::new();
+        }
+        let mut placements = Vec::from_iter((0..order.len()).step_by(width).map(placement));
+        if self.is_wide(width) {
+            // The last may overlap the first.
+            placements.rotate_left((self.data.0 % (order.len() / width) as u128) as usize);
+        }
+        placements
     }
 
     /// The placements of which each is on one machine, and lacks no worker. `order` goes machine by machine.
@@ -135,8 +150,15 @@ impl<'a> WorkerRing<'a> {
 
     /// Workers go machine by machine, unless a placement that needs two machines could then be on one alone.
     fn place(&self, worker: usize, width: usize) -> (u64, u64) {
+        if self.is_wide(width) {
+            return (self.machine_positions[worker], worker as u64);
+        }
         let is_by_machine = self.suits_one_machine || width > self.most_on_a_machine;
         (if is_by_machine { self.machine_places[worker] } else { self.places[worker] }, self.places[worker])
+    }
+
+    fn is_wide(&self, width: usize) -> bool {
+        width >= CHOOSY_FROM_WORKERS && width > self.most_on_a_machine
     }
 
     fn with_stand_ins(&self, placement: &BTreeSet<usize>) -> Vec<usize> {

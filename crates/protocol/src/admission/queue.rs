@@ -26,6 +26,8 @@ pub(super) enum Obstacle {
     NewScheduler,
     /// The run with this id is making the same tables.
     Preparing(String),
+    /// The fleet has as many wide runs as it [takes at once](super::crowding).
+    Crowd,
     Memory {
         bytes_each: u64,
         workers: usize,
@@ -37,6 +39,7 @@ impl Obstacle {
         let cause = match self {
             Self::NewScheduler => "the queue has just moved to another worker".into(),
             Self::Preparing(id) => format!("run {id} is preparing the tables that it will share"),
+            Self::Crowd => "the fleet is full of wide runs, and more at once would slow all of them".into(),
             Self::Memory { bytes_each, workers } => format!(
                 "it needs about {} MiB of memory on each of {workers} workers, which the runs before it have",
                 bytes_each.div_ceil(1 << 20)

@@ -8,6 +8,7 @@ use std::{
 use super::{
     Application, Demand, Outlook, Place, Policy, RENEWAL_GAP, Standing, Verdict,
     queue::note_backlogs,
+    readers::Readers,
     reconciliation::Reconciliation,
     run::{Reservation, Run, State, Wait},
     speed_probes::SpeedProbes,
@@ -28,8 +29,11 @@ pub struct Scheduler {
     pub(super) promise: Option<(RunKey, Duration)>,
     /// What placements have made, and probably still have in their caches; and when it was last in use.
     pub(super) cached: BTreeMap<Digest, Duration>,
+    pub(super) readers: Readers,
     /// The [`Demand::measured_bytes`] of the last run with these tables, data and width.
     sizes: BTreeMap<(Digest, Digest, usize), u64>,
+    /// Until when wide runs are [narrowed](super::crowding).
+    pub(super) crowded_until: Duration,
     pub(super) reconciliation: Reconciliation,
     pub(super) speed_probes: SpeedProbes,
 }
@@ -37,8 +41,8 @@ pub struct Scheduler {
 impl Scheduler {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
-        let (runs, promise, cached, sizes, reconciliation, speed_probes) = Default::default();
-        Self { policy, runs, promise, cached, sizes, reconciliation, speed_probes }
+        let (runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes) = Default::default();
+        Self { policy, runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes }
     }
 
     /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.
@@ -71,12 +75,15 @@ impl Scheduler {
                 (State::Waiting(None), true)
             }
             (Standing::Running { placement, is_prepared }, known) => {
-                let mut reservation = Reservation::new(now, &demand, placement, from.clone());
+                let mut reservation = Reservation::new(now, epoch, &demand, placement, from.clone());
                 if let Some((_, State::Admitted(old))) = known {
                     let Reservation { placement, coordinator, cache_keys, .. } = reservation;
                     reservation = Reservation { placement, coordinator, cache_keys, ..old };
                 }
                 reservation.prepared_at = reservation.prepared_at.or(is_prepared.then_some(now));
+                if is_prepared {
+                    self.readers.note(demand.data, &reservation.placement);
+                }
                 let is_news =
                     is_prepared && reservation.cache_keys.map(|key| self.note_cached(now, key)).contains(&true);
                 (State::Admitted(reservation), is_news)

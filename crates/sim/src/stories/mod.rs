@@ -12,6 +12,7 @@ mod busy_pair;
 mod cancelled_failure;
 mod cancelled_planning;
 mod congestion;
+mod crowded_fleet;
 mod cut_off_worker;
 mod departed_members;
 mod doubtful_stayers;
@@ -208,6 +209,7 @@ const STORIES: &[(&str, Story)] = &[
     ("shared_rows", |cluster, seed| shared_rows::story(cluster, seed).boxed()),
     ("shared_storm", |cluster, seed| shared_rows::in_a_storm(cluster, seed).boxed()),
     ("racing_fork", |cluster, seed| racing_fork::story(cluster, seed).boxed()),
+    ("crowded_fleet", |cluster, seed| crowded_fleet::story(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

@@ -17,6 +17,7 @@ use baton_protocol::{
 };
 use baton_sandbox::{Task, report_progress};
 use baton_sql::{InputPath, Location, Question, Workflow};
+use baton_types::Filter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,7 @@ pub(super) enum Job {
     // The sets have the names of the models that are sent with the workflow.
     Needs(String, BTreeSet<String>, Option<Question>),
     Diagnostics(String, BTreeSet<String>, Params, Vec<Option<Snapshot>>),
-    Check { definition: Definition, is_sandboxed: bool },
+    Check { definition: Definition, prunable: Vec<usize>, is_sandboxed: bool },
     Outline(Definition),
     Predicates(NewPredicates),
     StateRows(Definition, usize, StateRows),
@@ -103,7 +104,7 @@ pub struct Summary {
     /// See [`Graph::inputs_read`].
     pub inputs_read: Vec<bool>,
     /// For each input, what it is pruned by.
-    pub filters: Vec<baton_types::Filter>,
+    pub filters: Vec<Filter>,
     /// See [`baton_optimizer::needed_ranges`]. The trial plans were made with these.
     pub ranges: Vec<Vec<Option<(i64, i64)>>>,
     /// The state tables and the sinks, without rows.
@@ -116,6 +117,8 @@ pub struct Summary {
     pub answer_columns: usize,
     /// For a query that any so many rows of this input would answer.
     pub first_rows: Option<(usize, u64)>,
+    /// If not, it only says what is read of the inputs, and vouches for nothing. Another dry run follows once they are pruned.
+    pub(crate) is_planned: bool,
 }
 
 fn serve(request: Vec<u8>) -> Vec<u8> {
@@ -133,7 +136,7 @@ impl Job {
                     .and_then(|workflow| compile(&workflow.with_params(&params), &inputs))
                     .map(drop),
             ),
-            Self::Check { definition, is_sandboxed } => reply(check(definition, is_sandboxed)),
+            Self::Check { definition, prunable, is_sandboxed } => reply(check(definition, &prunable, is_sandboxed)),
             Self::Outline(definition) => reply(definition.outline()),
             Self::StateRows(definition, table, rows) => reply(state_rows(definition, table, &rows)),
             Self::PlainRows(columns, most_bytes, rows) => {
@@ -182,7 +185,7 @@ fn needs(
     Err(vec![Diagnostic { line: extra.line, column: extra.column, cause, hint, mend: None }])
 }
 
-fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
+fn check(definition: Definition, prunable: &[usize], is_sandboxed: bool) -> Result<Summary, Vec<Diagnostic>> {
     let workflow = definition.parse()?;
     let for_query = |mut objections: Vec<Diagnostic>| {
         let is_in_query = |line| definition.question.is_some() && line > definition.workflow.lines().count();
@@ -200,6 +203,13 @@ fn check(definition: Definition, is_sandboxed: bool) -> Result<Summary, Vec<Diag
     objections::leave_out(&mut graph, &definition.inputs);
     crate::text_uses::check(&graph, workflow.inputs(), &definition.inputs)?;
     crate::text_uses::restrict_rules(&mut graph, &definition.inputs);
+    if !prunable.is_empty() {
+        let summary =
+            Summary::of(&workflow, &with_ranges(&graph, baton_optimizer::needed_ranges(&graph)), 0, Digest(0));
+        if prunable.iter().any(|&input| summary.filters[input] != Filter::ALWAYS) {
+            return Ok(Summary { is_planned: false, ..summary });
+        }
+    }
     report_progress(&codec::encode(&Progress::Compiled));
     let measure = || {
         let graph = with_ranges(&graph, baton_optimizer::needed_ranges(&graph));
@@ -313,6 +323,7 @@ impl Summary {
             prepared_tables,
             answer_columns: graph.sinks.iter().filter_map(|sink| sink.answer.as_ref()).map(|it| it.columns).sum(),
             first_rows: crate::query::first_rows(graph),
+            is_planned: true,
         }
     }
 }

@@ -70,10 +70,14 @@ pub(crate) fn diagnostics(
 }
 
 /// Compiles and plans the workflow. After this it is safe to do so anywhere. Before that, `may_compile` is called if
-/// compiling alone has proved to be safe and quick.
-pub(crate) fn check(definition: Definition, mut may_compile: impl FnMut()) -> Result<Summary, Refusal> {
+/// compiling alone has proved to be safe and quick. If it filters one of the `prunable` inputs, it is [not planned](Summary::is_planned).
+pub(crate) fn check(
+    definition: Definition,
+    prunable: Vec<usize>,
+    mut may_compile: impl FnMut(),
+) -> Result<Summary, Refusal> {
     let began = Instant::now();
-    run(&Job::Check { definition, is_sandboxed: baton_sandbox::is_available() }, || {
+    run(&Job::Check { definition, prunable, is_sandboxed: baton_sandbox::is_available() }, || {
         if began.elapsed() <= QUICK_COMPILE {
             may_compile();
         }

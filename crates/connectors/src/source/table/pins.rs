@@ -103,7 +103,7 @@ pub fn list_logged(root: &str, files: &[File]) -> Result<Vec<File>, InputError> 
 }
 
 /// Pins those of a table's `files` in a bucket that are read, each to its ETag.
-pub fn pin_objects(root: &str, files: &mut [File]) -> Result<(), InputError> {
+pub(crate) fn pin_objects(root: &str, files: &mut [File]) -> Result<(), InputError> {
     let files = Vec::from_iter(files.iter_mut().filter(|file| is_unpinned(file)));
     let Some(root) = files.first().map(|file| file.root_or(root)) else { return Ok(()) };
     let paths = Vec::from_iter(files.iter().map(|file| file.path.clone()));
