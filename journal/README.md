@@ -209,6 +209,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [checking-drains-and-upgrades](checking-drains-and-upgrades.md): Drains and rolling upgrades, recorded under load; every scene again; the assertions that have changed.
 - [checking-endless-runs](checking-endless-runs.md): Kafka, `refresh` and `retain`, recorded under faults; the old bugs' scripts after the redesign.
 - [checking-experiments-and-mirrors](checking-experiments-and-mirrors.md): Amendments, forks, changing tables and backups, recorded through power cuts; the tests that were replaced.
+- [the-closing-check](the-closing-check.md): Release 0.2.0 recorded under faults, with tokens, every destination, standbys and the upgrade: no wrong row, and no loss.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
 - [a-newcomers-trial](a-newcomers-trial.md): An aggregate and a file format were added from the guide alone. Both worked, but the guide's test for a format proved nothing.
