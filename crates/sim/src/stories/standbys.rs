@@ -40,6 +40,7 @@ pub async fn rolling_restart(cluster: Arc<Cluster>, _: u64) {
                 values
             };
             let (read_before, began) = (read_by_others().await, world.now());
+            let cause_before = record(&cluster, "run").and_then(|record| record.retry_status.cause);
             stop(&cluster, node).await;
             let record = record(&cluster, "run").expect("it has been submitted");
             if record.phase.has_ended() {
@@ -48,6 +49,8 @@ pub async fn rolling_restart(cluster: Arc<Cluster>, _: u64) {
                 world.count("stops that the versions under way outlasted");
             } else if record.workers.contains(&name(node)) {
                 return world.violate(RULE, format!("w{node} has stopped before epoch {} had moved on", record.epoch));
+            } else if record.retry_status.cause.is_some() && record.retry_status.cause != cause_before {
+                return world.violate(RULE, format!("w{node} has stopped in time, and an epoch was lost: {record:?}"));
             } else if read_by_others().await == read_before {
                 world.count("stops after which nothing was read again");
             }
