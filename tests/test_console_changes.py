@@ -64,6 +64,41 @@ def test_a_comparison_shows_all_its_rows_in_the_end(page, cluster, tmp_path):
     expect(page.get_by_role("button", name="Show more")).to_be_hidden()
 
 
+def test_a_comparison_goes_by_a_key_of_several_columns(page, cluster, tmp_path):
+    steps = {"s": "SELECT value % 2 AS a, value // 2 % 2 AS b, value // 4 AS c, least(value, $n) AS n FROM range(8)"}
+    run = finished(cluster, tmp_path, 2, params={"n": 7}, steps=steps, sinks={"s": {"from": "s"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    page.get_by_label("$n", exact=True).fill("5")
+    fork(page, cluster, 1)
+    differences = card(page, "Differences")
+    choices = differences.get_by_role("combobox")
+    expect(differences).to_contain_text("give more columns as the key")
+    for count, column in (4, "b"), (5, "c"):
+        expect(choices).to_have_count(count)
+        choices.last.select_option(column)
+    expect(differences).to_contain_text("0 entered · 0 left · 2 changed")
+    page.reload()
+    expect(differences).to_contain_text("2 changed")
+    choices.nth(3).select_option("")
+    expect(differences).to_contain_text("give more columns as the key")
+    expect(choices).to_have_count(5)
+    expect(choices.nth(3)).to_have_value("c")
+    expect(choices.last).to_have_value("")
+
+
+def test_an_edited_fork_says_so(page, cluster, tmp_path):
+    run = finished(cluster, tmp_path, 2, state={"t": {"start": "SELECT 'old' AS word"}})
+    page.goto(address(cluster, f"runs/{run}/change"))
+    for box in page.get_by_label("t", exact=True), page.get_by_label("Workflow", exact=True):
+        box.fill(box.input_value().replace("old", "new"))
+    edited = fork(page, cluster, 1)
+    expect(page.locator(".facts")).to_contain_text("Editedthe workflow, the rows of t")
+    expect(card(page, "Runs").get_by_role("row", name=edited)).to_contain_text("the workflow, the rows of t")
+    cluster.command("delete", run)
+    page.reload()
+    expect(page.locator(".facts")).to_contain_text("Editedthe rows of t")
+
+
 @pytest.mark.parametrize("note", ["one\ntwo", "\none\r\ntwo\r"])
 def test_a_fork_keeps_the_parameters_that_were_not_edited(note, page, cluster, tmp_path):
     params, steps = {"note": note, "n": 1}, {"s": "SELECT $note AS note, $n AS n"}

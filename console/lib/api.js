@@ -113,6 +113,16 @@ export async function savedState(run, version, signal) {
   throw new Refusal(`run ${run} has not saved version ${version}`);
 }
 
+/** What a fork was given in place of its parent's, in words. A workflow can be compared only while the parent is there. */
+export async function editsOf({ id, parent }, signal) {
+  if (!parent) return "";
+  const show = async (run) => (await outcomeOf(get(["runs", run, "show"], {}, signal))).value;
+  const [own, theirs] = await Promise.all([id, parent.run].map(show));
+  if (!own) return "";
+  const hasOtherWorkflow = theirs?.submitted_at_ms <= own.submitted_at_ms && theirs.workflow !== own.workflow;
+  return [...(hasOtherWorkflow ? ["the workflow"] : []), ...own.given_state.map((it) => `the rows of ${it}`)].join(", ");
+}
+
 export const firstVersion = (status) => status.oldest_version;
 export const hasSaved = (status) => status.saved_version >= firstVersion(status);
 export const hasEnded = (status) => ["finished", "failed", "cancelled"].includes(status.phase);

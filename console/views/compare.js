@@ -1,6 +1,6 @@
 // The tab that puts other runs beside this one: their state on one plot, and the rows in which a sink differs.
 
-import { compute, get, hasEnded, hasSaved, outcomeOf, poll } from "../lib/api.js";
+import { compute, editsOf, get, hasEnded, hasSaved, outcomeOf, poll } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { identity, text } from "../lib/format.js";
 import { followHistory, linesOf, shapeOf } from "../lib/history.js";
@@ -10,6 +10,8 @@ import { HUES, plot } from "../lib/plot.js";
 
 const PAGE_ROWS = 200;
 const DIFF_GAP_MS = 1000;
+/** The names under which an address has the columns of the key. */
+const KEY_NAMES = ["key", "key2", "key3", "key4", "key5", "key6", "key7", "key8"];
 const TONES = { entered: "added", left: "removed", changed: "changed" };
 
 export async function compare({ place, signal, draw, live, tables }) {
@@ -22,8 +24,9 @@ export async function compare({ place, signal, draw, live, tables }) {
     statuses.slice(1).map((status) => status.id),
   );
   const sink = tables.sinks.find(({ name }) => name === place.query.sink) ?? tables.sinks[0];
-  const key = sink && place.choice("key", [sink.key, ...sink.columns]);
-  const here = place.with({ other, sink: sink?.name, key });
+  const key = sink ? keyIn(place, sink) : [];
+  const keyPlaces = KEY_NAMES.map((name, at) => [name, key[at]]);
+  const here = place.with({ other, sink: sink?.name, ...Object.fromEntries(keyPlaces) });
   let [pointed, differences, shownRows] = [undefined, undefined, PAGE_ROWS];
   const showMore = () => redraw((shownRows *= 2));
   const point = (at) => {
@@ -42,7 +45,7 @@ export async function compare({ place, signal, draw, live, tables }) {
         ),
         table(
           RUNS,
-          runs.map(({ status }) => status),
+          runs.map(({ status, edits }) => ({ ...status, edits })),
         ),
         found.map(({ refusal }) => refusal && h("p.card-foot.bad", refusal)),
       ),
@@ -51,6 +54,7 @@ export async function compare({ place, signal, draw, live, tables }) {
     );
   const follow = (run) =>
     followHistory(run.status, signal, (history, status) => redraw(Object.assign(run, { history, status })), runs.length);
+  const findEdits = async (run) => redraw((run.edits = await editsOf(run.status, signal)));
   const diff = async () => {
     const pair = [other, place.run].map((id) => runs.find(({ status }) => status.id === id).status);
     const title = `From ${pair.map(({ id, saved_version }) => `version ${saved_version} of ${id}`).join(" to ")}`;
@@ -64,13 +68,21 @@ export async function compare({ place, signal, draw, live, tables }) {
     return !pair.every(hasEnded);
   };
   redraw();
-  await Promise.all([other && sink && poll(DIFF_GAP_MS, signal, diff), ...runs.map(follow)]);
+  await Promise.all([other && sink && poll(DIFF_GAP_MS, signal, diff), ...runs.map(follow), ...runs.map(findEdits)]);
+}
+
+/** The columns that the address names, each once. */
+function keyIn(place, sink) {
+  const further = KEY_NAMES.slice(1).map((name) => place.query[name]);
+  const first = place.choice("key", [sink.key, ...sink.columns]);
+  return [...new Set([first, ...further.filter((column) => sink.columns.includes(column))])];
 }
 
 const RUNS = [
   ["", (_, position) => h("span.swatch", { class: `hue-${position % HUES}` })],
   ["Run", (run) => h("a", { href: new Place(run.id, "state").href }, run.id)],
   ["Parameters", (run) => run.settings],
+  ["Edited", (run) => run.edits],
   ["Phase", phase],
   ["Duration", duration, "number"],
   ["", () => "", "spare"],
@@ -116,6 +128,10 @@ function differenceCard(here, sinks, sink, statuses, differences, shownRows, sho
       sinks.map(({ name }) => name),
     ),
     chooser("Key", "key", here, sink.columns),
+    // One more than are chosen, which may be left empty.
+    KEY_NAMES.slice(1, Math.min(KEY_NAMES.filter((name) => here.query[name]).length + 1, sink.columns.length)).map(
+      (name) => chooser("and", name, here.with({ [name]: here.query[name] ?? "" }), ["", ...sink.columns]),
+    ),
   ];
   const frame = (...body) => card("Differences", tools, body);
   if (!differences?.value) return frame(differences ? h("p.empty.bad", differences.refusal) : empty("Comparing…"));

@@ -1,6 +1,6 @@
 // One run: its heading, and one of its tabs.
 
-import { get, hasEnded, hasSaved, poll, Refusal } from "../lib/api.js";
+import { editsOf, get, hasEnded, hasSaved, poll, Refusal } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { count, parentInWords } from "../lib/format.js";
 import { duration, empty, phase, progress } from "../lib/parts.js";
@@ -19,6 +19,12 @@ const STATUS_GAP_MS = 500;
 const SETTLED_GAP_MS = 5000;
 /** The names under which an address has versions. */
 const VERSIONS = ["version", "from", "to"];
+/** By how a connection's name begins. */
+const DESTINATIONS = new Map([
+  ["delta.", "Delta"],
+  ["iceberg.", "Iceberg"],
+  ["kafka.", "Kafka"],
+]);
 const TABS = new Map([
   ["graph", { title: "Graph", view: graph }],
   ["state", { title: "State", view: state, needsSaved: true }],
@@ -46,14 +52,17 @@ export async function run(page) {
   let onchange;
   const live = { status: await ask(), follow: (redraw) => (onchange = redraw)() };
   const { uid } = live.status;
-  drawHeading(heading(live.status, place));
+  let edits;
+  const showHeading = () => drawHeading(heading(live.status, place, edits));
+  showHeading();
+  const showEdits = async () => showHeading((edits = await editsOf(live.status, signal)));
 
   const gapMs = () => (isSettled(live.status) ? SETTLED_GAP_MS : STATUS_GAP_MS);
   const follow = poll(gapMs, signal, async () => {
     const awaited = VERSIONS.map((name) => place.query[name]).filter((version) => version > live.status.saved_version);
     live.status = await ask();
     if (live.status.uid !== uid) throw new Refusal(`run ${place.run} was deleted, and another has its id now`);
-    drawHeading(heading(live.status, place));
+    showHeading();
     onchange?.();
     // The refusal of a version that was still to come is out of date.
     if (awaited.some((version) => version <= live.status.saved_version)) dispatchEvent(new Event("hashchange"));
@@ -66,10 +75,10 @@ export async function run(page) {
     if (known.uid !== uid) known = { uid, tables: await get(["runs", place.run, "tables"], {}, signal) };
     await tab.view({ ...page, live, tables: known.tables });
   };
-  await Promise.all([follow, showTab()]);
+  await Promise.all([follow, showTab(), showEdits()]);
 }
 
-function heading(status, place) {
+function heading(status, place, edits) {
   const { parent } = status;
   const fact = (name, value) => h("div", h("dt", name), h("dd", value));
   const link = ([name, { title }]) =>
@@ -85,11 +94,12 @@ function heading(status, place) {
         status.ended_by && fact("Ended by", status.ended_by),
         fact("Owner", status.owner),
         parent && fact("Fork of", h("a", { href: new Place(parent.run, place.tab).href }, parentInWords(parent))),
+        edits && fact("Edited", edits),
         fact("Runs on", count(status.workers.length, "worker")),
         status.coordinator && fact("Coordinator", status.coordinator),
         fact("Epoch", status.epoch ?? "not confirmed"),
         status.deliveries.map(({ connection, table, version }) =>
-          fact(`${connection.startsWith("delta.") ? "Delta" : "PostgreSQL"}: ${table}`, `through version ${version}`),
+          fact(`${DESTINATIONS.get(connection.match(/^\w+\./)?.[0]) ?? "PostgreSQL"}: ${table}`, `through version ${version}`),
         ),
       ),
     ),
