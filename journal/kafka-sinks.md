@@ -94,3 +94,4 @@ If the only broker that a connection names is a deposed coordinator, and stays c
 | **after a failure, begin at the known brokers but one, each in turn** (`detours.rs`) | The named one is left out first, so it costs one timeout. After five minutes the names count again. |
 
 A worker that has never reached a broker knows no others, so a connection should still name several.
+With the named broker cut off, six versions, each by restarted workers, took 2.9, 56, 13, 30, 13 and 41 s before, and 14, 15, 4.4, 13, 3.0 and 12 s after, on a busy host. So a new client picks the bad broker only by chance, and the test's one version can also pass without detours.
