@@ -716,7 +716,7 @@ components:
       type: object
       required: [sql]
       properties:
-        sql: {type: string, description: "One `SELECT` or `DESCRIBE`, in which a path in quotes is a table."}
+        sql: {type: string, description: "One `SELECT`, `DESCRIBE` or `SUMMARIZE`, in which a path in quotes is a table."}
         data: {type: string, description: "The data root, as every worker sees it."}
         workflow: {type: string, description: "The text of a workflow, whose tables it may read as they are in iteration 1."}
         tables: {type: object, additionalProperties: {type: string}, description: Paths that it may read by these names.}

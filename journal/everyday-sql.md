@@ -119,3 +119,7 @@ No run mixes the two meanings, as this release computes no run of the edition be
 
 **A step's order.** `list(x)` followed the `ORDER BY` of a subquery, and sorted by value once that was moved into a step. A step now hands its keys to its readers as a subquery does. Keys that it does not select are further columns of
 a node before its own, which the optimizer drops if nothing asks for the order. So a `LIMIT` over an ordered step is accepted, and a query of one is in its order.
+
+**`SUMMARIZE`** is a query that is written once the columns are known, with one aggregate query for each. Its distinct counts and quartiles are exact, where DuckDB's are estimates. It reads its table once for each column, and was not timed.
+
+**`TRY` stays refused.** The optimizer substitutes expressions into each other, so an error of an earlier step would be caught in one plan and not in another. It needs a barrier that every rule heeds.

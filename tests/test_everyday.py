@@ -27,6 +27,7 @@ UNORDERED = [
     "total) AS place FROM t GROUP BY m",
     "SELECT id, {'a': id} AS s, s['a'] AS a, (SELECT max(o.id) FROM t o WHERE o.policy = a) AS last FROM "
     "t WHERE id < 50",
+    "SELECT policy, mode(third ORDER BY third) AS m FROM t WHERE paid NOTNULL AND NOT kind ISNULL GROUP BY policy",
     "SELECT * RENAME (paid AS amount) FROM t WHERE third = 1",
     "SELECT id FROM (SELECT id FROM t LIMIT 0) UNION ALL SELECT 1",
     f"SELECT * FROM {NARROW} PIVOT (sum(paid) FOR kind IN ('auto', 'home', NULL))",
@@ -279,3 +280,33 @@ def test_a_step_keeps_its_order_as_a_subquery_does(cluster, other_ways, data, tm
             assert rows(got[name]) == rows(session.sql(query).to_arrow_table()), name
     shown = cluster.command("sql", "FROM autos LIMIT 9", "--workflow", file, "--data", data, "--format", "csv").stdout
     assert shown.split() == ["n", *(str(n) for (n,) in session.sql("FROM autos LIMIT 9").fetchall())]
+
+
+@pytest.mark.parametrize("what", ["t", "'t.parquet'; -- all", "SELECT kind, paid, filed::DATE AS day FROM t -- some"])
+def test_a_summary_is_duckdbs_with_exact_counts_and_quartiles(cluster, data, what):
+    session = duckdb.connect(config={"file_search_path": str(data)})
+    session.sql(f"CREATE TABLE t AS {TABLE}")
+    source = session.sql(what if what.startswith("SELECT") else f"FROM {what}").to_arrow_table()
+    theirs, ours = session.sql(f"SUMMARIZE {what}").to_arrow_table(), answer(cluster, data, f"SUMMARIZE {what}")
+    assert ours.column_names == theirs.column_names
+    for got, want, column in zip(ours.to_pylist(), theirs.to_pylist(), source.columns, strict=True):
+        values = sorted(column.drop_null().to_pylist())
+        read = float if want["std"] else pd.Timestamp if want["avg"] else str
+        assert got["approx_unique"] == len(set(values))
+        assert all(got[name] == want[name] for name in ("column_type", "count", "null_percentage"))
+        assert [read(got["min"]), read(got["max"])] == [read(values[0]), read(values[-1])]
+        assert (got["q50"] and read(got["q50"])) == (want["avg"] and read(values[(len(values) - 1) // 2]))
+        if want["std"]:
+            assert all(float(got[name]) == pytest.approx(float(want[name])) for name in ("avg", "std"))
+        elif want["avg"]:
+            assert abs(read(got["avg"]) - read(want["avg"])) < pd.Timedelta("1ms")
+
+
+def test_any_column_has_a_summary(cluster, data):
+    odd = "[id], {'a': id}, filed - filed, INTERVAL 1 DAY, NULL, id > 1, filed::TIME, filed AT TIME ZONE 'Asia/Tokyo'"
+    odd += ", DATE '9999-12-31', paid::DECIMAL(9, 2), kind::BYTEA, hash(id), 'inf'::DOUBLE"
+    for count in 0, 9:
+        got = answer(cluster, data, f"SUMMARIZE SELECT {odd} FROM t WHERE id < {count}")
+        assert got["count"].to_pylist() == [count] * 13
+    done = cluster.command("sql", "SUMMARIZE SELECT 1 / 2", "--data", data, check=False)
+    assert done.returncode == 1 and "//" in done.stderr

@@ -95,7 +95,7 @@ def test_each_row_has_its_own_length_of_year(cluster, tmp_path):
         ("to_date(text, '%d/%m/%Y') AS v", "%y reads two"),
         ("to_date(n * 1.0, '%Y%m%d') AS v", "VARCHAR"),
         ("to_char(DATE '2024-01-05', text || 'x') AS v", "%Y"),
-        ("n ISNULL", "IS NULL"),
+        ("n AS isnull", "IS NULL"),
         ("CASE WHEN n > 0 THEN n ELSE 'none' END AS v", "CAST(number AS VARCHAR)"),
         ("n FROM t INTERSECT SELECT text", "CAST(number AS VARCHAR)"),
     ],

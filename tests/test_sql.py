@@ -148,8 +148,8 @@ def test_an_input_with_options_or_from_a_run_comes_from_a_workflow(cluster, tmp_
         ("SELECT * FROM 'absent/'", "the query:1:16: input `absent/`"),
         ("SELECT * FROM '../claims/'", "leads out of the data root"),
         ("SELECT * FROM (SELECT * FROM 'claims/' LIMIT 5) t", "ORDER BY"),
-        ("DROP TABLE claims", "one SELECT or DESCRIBE"),
-        ("", "one SELECT or DESCRIBE"),
+        ("DROP TABLE claims", "one SELECT, DESCRIBE or SUMMARIZE"),
+        ("", "one SELECT, DESCRIBE or SUMMARIZE"),
         ("SELECT 1 // (claim_id - 77777) FROM 'claims/'", "zero"),
     ],
 )

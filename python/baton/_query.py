@@ -33,7 +33,7 @@ def sql(
     workers: int | None = None,
     **tables: Any,
 ) -> Rows:
-    """The rows of one `SELECT` or `DESCRIBE`, computed on this host.
+    """The rows of one `SELECT`, `DESCRIBE` or `SUMMARIZE`, computed on this host.
 
     A path in quotes is a table, relative to `data`. Each further keyword names a table of Arrow, pandas or Polars, or a
     path. With a `workflow`, the query may also read its inputs, state and steps, as they are in iteration 1.

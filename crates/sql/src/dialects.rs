@@ -13,7 +13,7 @@ pub fn instead_of(function: &str) -> Option<String> {
         "approx_top_k" => "count the rows of each value in a GROUP BY".into(),
         "try" => "use TRY_CAST, or a CASE that leaves out the rows that would fail".into(),
         "typeof" => "baton sql with DESCRIBE before a query gives the types of its columns".into(),
-        "sha1" | "bin" | "hex" => "there is no short formula for it; docs/functions.md lists the functions".into(),
+        "sha1" | "bin" => "there is no short formula for it; docs/functions.md lists the functions".into(),
         _ => return None,
     })
 }

@@ -31,3 +31,4 @@ s COLLATE NOCASE -- refused: COLLATE is not supported; compare `lower
 string_to_array(s, {{p ; ',' ; ',,' ; '' ; NULL}}) -- as DuckDB
 split_part(s, {{'' ; p}}, {{1 ; 2 ; 9 ; -1 ; -9}}) -- as DuckDB
 encode(sha256(CAST(p AS BYTEA)), {{'hex' ; 'base64'}}) -- as PostgreSQL
+{{s ; i + 1 ; length(s) ; NOT ok ; l[1] ; 'a' ; i = k}} {{ISNULL ; NOTNULL}}

@@ -40,7 +40,7 @@ const WARM_UP: &str = "{steps: {s: SELECT abs(1) AS n}, sinks: {t: {from: s}}}";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// One SELECT or DESCRIBE, in which a path in quotes is a table; or - to read it from stdin
+    /// One SELECT, DESCRIBE or SUMMARIZE, in which a path in quotes is a table; or - to read it from stdin
     #[arg(value_name = "SQL", allow_hyphen_values = true)]
     sql: String,
     /// What its paths are relative to: a folder, or s3://bucket/prefix

@@ -2,13 +2,13 @@
 
 use baton_plan::{Answer, Sink};
 
-use super::{Compiler, Lowered, Role, tables};
+use super::{Compiler, Lowered, Role, descriptions::query_about, tables};
 use crate::{
     algebra::{Emitter, expr::stored},
     file::{QUESTION, Text},
     query::Query,
     sql_error::SqlError,
-    types::{storable, type_name},
+    types::storable,
     unique::distinct_names,
 };
 
@@ -17,15 +17,18 @@ impl Compiler<'_> {
         self.sources.insert(QUESTION.into(), sql.clone());
         self.begin(sql, QUESTION.into());
         let parsed = Query::parse_question(&sql.value, &self.declared);
-        let (query, describes) = parsed.map_err(|sql_errors| self.report(sql, QUESTION, sql_errors)).ok()?;
+        let (query, asked) = parsed.map_err(|sql_errors| self.report(sql, QUESTION, sql_errors)).ok()?;
         let mut lowered = self.lower(query, Role::Step, sql, QUESTION)?;
         if lowered.values.is_empty() {
             self.report(sql, QUESTION, [SqlError::new("it has no columns", "select at least one")]);
             return None;
-        } else if describes {
-            let parsed = Query::parse_question(&description(&lowered), &self.declared);
+        } else if let Some(other) = query_about(&lowered, &asked, &sql.value) {
+            let (parsed, slashes) = (Query::parse_question(&other, &self.declared), self.slashes.len());
             let (query, _) = parsed.map_err(|sql_errors| self.report(sql, QUESTION, sql_errors)).ok()?;
-            lowered = self.lower(query, Role::Step, sql, QUESTION)?;
+            let other = self.lower(query, Role::Step, sql, QUESTION);
+            // They are known already, with their places in the text as it was written.
+            self.slashes.truncate(slashes);
+            lowered = other?;
         }
 
         let Lowered { rel, mut values, names, order } = lowered;
@@ -45,16 +48,4 @@ impl Compiler<'_> {
             Some(Answer { columns, directions: order.iter().map(|it| (it.descending, it.nulls_first)).collect() });
         Some(Sink { name: "answer".into(), schema, from, order_by, refuses_nul: false, check: None, answer })
     }
-}
-
-/// A query that gives the name and the type of each column.
-fn description(Lowered { names, values, .. }: &Lowered) -> String {
-    let constant = |text: &str| format!("'{}'", text.replace('\'', "''"));
-    let row = |(place, (name, value)): (usize, (&String, &baton_plan::Expr))| {
-        format!("({place}, {}, {})", constant(name), constant(&type_name(&storable(&value.data_type))))
-    };
-    let rows = Vec::from_iter(distinct_names(names).iter().zip(values).enumerate().map(row)).join(", ");
-    format!(
-        "SELECT column_name, column_type FROM (VALUES {rows}) AS t (place, column_name, column_type) ORDER BY place"
-    )
 }

@@ -7,6 +7,7 @@ mod answer;
 mod assemble;
 mod checks;
 mod column_names;
+mod descriptions;
 mod outline;
 mod slashes;
 mod start_params;

@@ -18,7 +18,7 @@ pub const QUESTION: &str = "the query";
 /// A query that is no part of a workflow, though it may read the tables of one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
-    /// One `SELECT` or `DESCRIBE`.
+    /// One `SELECT`, `DESCRIBE` or `SUMMARIZE`.
     pub sql: String,
     /// Paths by name. They take the place of the workflow's tables of those names.
     pub tables: BTreeMap<String, String>,

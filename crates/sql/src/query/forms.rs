@@ -75,6 +75,7 @@ impl VisitorMut for Forms {
             }
             ast::Expr::Function(function) => {
                 within_group(function).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+                drop_usual_order(function);
                 self.spell_out_window(function);
                 take_implied_order(function);
                 if let Some(other) =
@@ -150,6 +151,20 @@ fn take_implied_order(function: &mut ast::Function) {
             list.clauses.push(OrderBy(window.order_by.clone()));
         }
         _ => {}
+    }
+}
+
+/// `mode(x ORDER BY x)` takes the least of the commonest values, as `mode(x)` does.
+fn drop_usual_order(function: &mut ast::Function) {
+    let only = values_of(function).filter(|values| values.len() == 1 && folded_path(&function.name) == "mode");
+    let Some(only) = only.map(|values| values[0].clone()) else { return };
+    if let ast::FunctionArguments::List(list) = &mut function.args
+        && let [OrderBy(keys)] = &list.clauses[..]
+        && let [ast::OrderByExpr { expr, options, with_fill: None }] = &keys[..]
+        && *expr == only
+        && matches!(options.sort, None | Some(ast::OrderBySort::Asc))
+    {
+        list.clauses.clear();
     }
 }
 

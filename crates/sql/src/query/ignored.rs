@@ -252,13 +252,13 @@ fn check_alias(alias: &ast::TableAlias) -> Checked {
 
 fn check_item(item: &ast::SelectItem) -> Checked {
     use ast::SelectItem::{QualifiedWildcard, Wildcard};
-    // PostgreSQL's `x ISNULL` would select `x`.
+    // After a name that is also a keyword, `ISNULL` is left as it is, and would select that column.
     if let ast::SelectItem::ExprWithAlias { expr: _, alias } = item
         && alias.quote_style.is_none()
         && ["isnull", "notnull"].contains(&&*super::folded(alias))
     {
         let hint = "write IS NULL or IS NOT NULL, or put the name between double quotes";
-        return ControlFlow::Break(SqlError::new(format!("there is no operator `{alias}`"), hint).at(alias.span));
+        return ControlFlow::Break(SqlError::new(format!("`{alias}` may be a name or a test"), hint).at(alias.span));
     }
     let (Wildcard(options) | QualifiedWildcard(_, options)) = item else { return ControlFlow::Continue(()) };
     let ast::WildcardAdditionalOptions {

@@ -55,6 +55,7 @@ pub use lambdas::Lambda;
 pub use long_numbers::from_digits;
 pub use names::{SetOperation, in_other_capitals, path_of, separate_path, with_fields};
 pub use parse::{EXPANDED_BYTES, Query, parse_condition, with_stack_for};
+pub use question::Asked;
 pub use rounding::is_rounding;
 pub use slashes::Slash;
 pub use survey::{Mention, Survey};

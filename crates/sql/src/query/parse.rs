@@ -51,12 +51,12 @@ impl Query {
         Ok(Self { syntax, survey })
     }
 
-    /// A query on its own, and whether it is a `DESCRIBE`.
-    pub fn parse_question(sql: &str, declared: &Declarations) -> Result<(Self, bool), Vec<SqlError>> {
-        let hint = "a query is one SELECT or DESCRIBE";
-        let (mut syntax, describes) = parse(sql, hint, super::question::parse_question)?;
+    /// A query on its own, and what is asked of it.
+    pub fn parse_question(sql: &str, declared: &Declarations) -> Result<(Self, super::Asked), Vec<SqlError>> {
+        let hint = "a query is one SELECT, DESCRIBE or SUMMARIZE";
+        let (mut syntax, asked) = parse(sql, hint, super::question::parse_question)?;
         let survey = complete(&mut syntax, declared)?;
-        Ok((Self { syntax, survey }, describes))
+        Ok((Self { syntax, survey }, asked))
     }
 }
 

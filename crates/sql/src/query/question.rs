@@ -1,4 +1,4 @@
-//! What only a query on its own may say: `DESCRIBE`, and paths for tables.
+//! What only a query on its own may say: `DESCRIBE`, `SUMMARIZE`, and paths for tables.
 
 use std::ops::ControlFlow;
 
@@ -7,7 +7,7 @@ use datafusion_sql::sqlparser::{
     dialect::GenericDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::Token,
+    tokenizer::{Location, Token},
 };
 
 use super::{folded, folded_path, text_of};
@@ -15,9 +15,26 @@ use super::{folded, folded_path, text_of};
 /// DuckDB's functions that read a path. Without options, they mean the path.
 const READERS: [&str; 6] = ["read_parquet", "parquet_scan", "read_csv", "read_csv_auto", "delta_scan", "iceberg_scan"];
 
-/// A query, and whether only its columns are asked for.
-pub(super) fn parse_question(parser: &mut Parser) -> Result<(Box<ast::Query>, bool), ParserError> {
-    let describes = parser.parse_one_of_keywords(&[Keyword::DESCRIBE, Keyword::DESC]).is_some();
+/// What is asked of a query.
+pub enum Asked {
+    Rows,
+    Columns,
+    /// Statistics of each column. What they are of begins at `start` in the text, and ends before a `;` or with the text.
+    Summary {
+        start: Location,
+        semicolon: Option<Location>,
+        is_table: bool,
+    },
+}
+
+pub(super) fn parse_question(parser: &mut Parser) -> Result<(Box<ast::Query>, Asked), ParserError> {
+    let summarizes =
+        matches!(parser.peek_token().token, Token::Word(it) if it.to_string().eq_ignore_ascii_case("summarize"));
+    if summarizes {
+        parser.advance_token();
+    }
+    let describes = summarizes || parser.parse_one_of_keywords(&[Keyword::DESCRIBE, Keyword::DESC]).is_some();
+    let start = parser.peek_token().span.start;
     let is_query = match parser.peek_token().token {
         Token::Word(word) => matches!(word.keyword, Keyword::SELECT | Keyword::WITH | Keyword::VALUES | Keyword::FROM),
         token => token == Token::LParen,
@@ -26,7 +43,13 @@ pub(super) fn parse_question(parser: &mut Parser) -> Result<(Box<ast::Query>, bo
     let mut seen = TableNames::default();
     _ = query.visit(&mut seen);
     _ = query.visit(&mut TableNames { is_naming: true, ..seen });
-    Ok((query, describes))
+    let semicolon = Some(parser.peek_token()).filter(|it| it.token == Token::SemiColon).map(|it| it.span.start);
+    let asked = match (summarizes, describes) {
+        (true, _) => Asked::Summary { start, semicolon, is_table: !is_query },
+        (_, true) => Asked::Columns,
+        _ => Asked::Rows,
+    };
+    Ok((query, asked))
 }
 
 fn all_of(table: ast::TableFactor) -> Result<Box<ast::Query>, ParserError> {

@@ -31,6 +31,9 @@ const TAKE_A_LAMBDA: [&str; 11] = [
 const MOST_STRUCTS: usize = 100;
 const QUERIES: [&str; 4] = ["select", "from", "with", "values"];
 const SET_OPERATORS: [&str; 3] = ["union", "except", "intersect"];
+/// What follows one of these begins a value or a name.
+const BEFORE_A_NAME: &str = "select distinct all as by from join with on using where having qualify and or not case when then else \
+    between like ilike in limit offset for exclude lambda";
 const AFTER_FROM: [&str; 7] = ["where", "group", "having", "window", "qualify", "order", "limit"];
 
 /// The words of a mark, which is a text of a kind that nothing else accepts.
@@ -78,6 +81,8 @@ pub(super) fn reword(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, S
                 "from" if !words.is(at - 1, "distinct") => words.using_sample(at)?,
                 "select" => words.names_first(at),
                 "as" => words.materialized(at),
+                "isnull" => words.null_test(at, "IS NULL"),
+                "notnull" => words.null_test(at, "IS NOT NULL"),
                 "struct" => words.struct_type(at),
                 "tablesample" => words.sample(at)?,
                 name if TAKE_A_LAMBDA.contains(&name) => words.arrow(at),
@@ -206,6 +211,18 @@ impl Words {
         let word = at + 1 + usize::from(self.is(at + 1, "not"));
         if self.is(word, "materialized") && self.has(word + 1, &Token::LParen) && self.is_any(word + 2, &QUERIES) {
             self.replace(at + 1..word + 1, at, "", &[]);
+        }
+    }
+
+    /// `x ISNULL` and `x NOTNULL`. Where no value comes before it, the word is a name.
+    fn null_test(&mut self, at: usize, standard: &str) {
+        let follows_a_value = at.checked_sub(1).is_some_and(|last| match &self.tokens[last].token {
+            Token::Word(_) => !BEFORE_A_NAME.split(' ').any(|word| self.is(last, word)),
+            Token::RParen | Token::RBracket | Token::RBrace => true,
+            other => matches!(other, Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_)),
+        });
+        if follows_a_value && !self.has(at + 1, &Token::LParen) {
+            self.replace(at..at + 1, at, standard, &[]);
         }
     }
 
