@@ -136,6 +136,9 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
 - [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
 - [narrow-ways](narrow-ways.md): An exchange with few rows takes few columns of the grid, and the oldest version gets the thread.
+- [empty-exchanges](empty-exchanges.md): An exchange that all know to be empty sends nothing, and the edges of a stage share their relays.
+- [a-head-start-for-the-load](a-head-start-for-the-load.md): The first splits are fetched while the joined tables are built. More reads in flight would not help.
+- [what-slow-machines-get](what-slow-machines-get.md): Splits are dealt by what the last run has found, and a wide run seldom moves any.
 - [loading-a-wide-run](loading-a-wide-run.md): The loop joins shards into parts, and a wide worker group is wary of broadcasts.
 - [fetching-by-key](fetching-by-key.md): Claims stay where they are read, and fetch the columns of their policies.
 - [standbys](standbys.md): The loop waits for rows only when they were lost without notice.

@@ -121,6 +121,8 @@ The other 38 s of the cold load were the store's. One machine, which lost 45 to 
 
 ## A machine that stays slow
 
+Partly superseded by [what slow machines get](what-slow-machines-get.md).
+
 On the full-size fleet five machines of 50 were two to three times as busy as the median, and stayed so for minutes. That was not so on the fleet where moves had gained nothing.
 We chose shares by the first 12 versions of each epoch in its record, and played them on the rest. The figures are the busiest worker of a version, in ms, if time is in proportion to rows.
 

@@ -16,6 +16,7 @@ import oracle
 from faults.fleet import Fleet, kill, start
 from faults.test_inputs import NO_COPIES, wait_for_change
 from harness import ROOT, Cluster, Processes, baton, load_case, load_cases, wait_for
+from harness.data import write_data
 from harness.postgres import make_certificate
 from harness.queries import rows_of, write
 from harness.s3 import KEY, PAGES, SECRET, TOKEN, Proxy
@@ -451,3 +452,32 @@ def test_tls_is_checked_and_plain_http_must_be_asked_for(s3, proxy, tmp_path):
         assert check(**secure.environment, SSL_CERT_FILE=str(authority)).returncode == 0
         assert "certificate" in check(**secure.environment).output
     assert "AWS_ALLOW_HTTP" in check(**proxy.environment | {"AWS_ALLOW_HTTP": "false"}).output
+
+
+def test_a_joined_input_is_fetched_while_the_other_side_is_awaited(s3, proxy, tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "workflow.yaml"
+    write_data(data, {"sales/": "SELECT i % 100 AS shop, i AS cents FROM range(400000) t(i)"}, files=8)
+    (data / "shops.csv").write_text("shop,size\n" + "".join(f"{shop},{shop % 7}\n" for shop in range(100)))
+    s3.upload(data, bucket := s3.new_bucket(), "data")
+    workflow.write_text("""
+        loop: {iterations: 1}
+        inputs: {sales: sales/, shops: shops.csv}
+        steps: {sums: "SELECT size, sum(cents) AS cents FROM sales JOIN shops USING (shop) GROUP BY size"}
+        sinks: {sums: {from: sums, order_by: [size]}}""")
+    cluster = Cluster(tmp_path / "cluster", 2, threads=1, BATON_SPLIT_BYTES="64KiB", **NO_COPIES, **proxy.environment)
+    has_begun, has_fetched, overlaps = threading.Event(), threading.Event(), []
+
+    def hold_the_shops(method, path):
+        if any("an epoch begins" in log.read_text() for log in (cluster.folder / "logs").glob("worker*.log")):
+            has_begun.set()
+        if has_begun.is_set() and "sales/" in path:
+            has_fetched.set()
+        elif has_begun.is_set() and "shops.csv" in path:
+            overlaps.append(has_fetched.wait(30))
+
+    proxy.fault = hold_the_shops
+    with cluster:
+        cluster.run(workflow, f"s3://{bucket}/data", tmp_path / "got")
+    oracle.run(oracle.Workflow.parse(workflow.read_text()), data, tmp_path / "want", threads=1)
+    oracle.compare(tmp_path / "want", tmp_path / "got")
+    assert overlaps and all(overlaps)

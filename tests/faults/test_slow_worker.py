@@ -139,3 +139,55 @@ def test_a_wide_run_leaves_a_machine_out_that_all_others_wait_for(tmp_path):
         fleet.command("results", run, "--out", tmp_path / "got", check=False)
     oracle.run(oracle.Workflow.parse(WORKFLOW.format(iterations=saved)), data, tmp_path / "want", threads=2)
     oracle.compare(tmp_path / "want", tmp_path / "got")
+
+
+def test_a_machine_that_is_held_still_is_left_out_however_few_the_rows(tmp_path):
+    data, workflow = tmp_path / "data", tmp_path / "endless.yaml"
+    write_data(data, {"sales/": "SELECT i AS id, i * 37 % 10007 AS cents FROM range(8000) t(i)"}, files=16)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    settings = {"BATON_STRATEGY": "shuffle", "BATON_REPLAN": "never", "BATON_SPLIT_BYTES": "1KiB"}
+    with Fleet(tmp_path, 8, members=1, threads=1, **settings) as fleet:
+        run = fleet.submit(workflow, data)
+        status = fleet.wait_for_version(run, 1)
+        slow = next(worker for worker in fleet.workers if worker.name != status["coordinator"])
+        fleet.addresses = fleet.worker(status["coordinator"]).address
+        with slowed(slow.process.pid, stopped_s=0.15):
+            wait_for("it to be left out", lambda: fleet.logged(f'is left out run="{run}" worker="{slow.name}"'))
+            moved = fleet.wait_for_status(run, "a group without it", lambda now: slow.name not in now["workers"])
+            assert slow.name not in fleet.wait_for_version(run, moved["saved_version"] + 10)["workers"]
+            fleet.command("cancel", run)
+
+
+def test_the_next_run_gives_fewer_splits_to_a_worker_that_was_slow(tmp_path):
+    workflow = tmp_path / "endless.yaml"
+    for seed in 1, 2:
+        rows = f"SELECT i AS id, i * 37 % 10007 + {seed} AS cents FROM range({2 * ROWS}) t(i)"
+        write_data(tmp_path / f"data-{seed}", {"sales/": rows}, files=128)
+    workflow.write_text(WORKFLOW.format(iterations=1_000_000))
+    settings = {"BATON_ROUTING": "grid", "BATON_SPLIT_BYTES": "16KiB", "BATON_REPLAN": "never"}
+    settings["BATON_LOG"] = "info,baton_coordinator::target::pace=debug"
+    # With two workers on each machine, none can be left out.
+    with Fleet(tmp_path, 8, machines=4, members=1, threads=3, **settings) as fleet:
+        first = fleet.submit(workflow, tmp_path / "data-1")
+        status = fleet.wait_for_version(first, 1)
+        slow = next(worker for worker in fleet.workers if worker.name != status["coordinator"])
+        fleet.addresses = fleet.worker(status["coordinator"]).address
+
+        def is_known():
+            logs = "".join(log.read_text() for log in (tmp_path / "logs").glob("worker*.log"))
+            return re.search(rf"know who is slow.*\({status['workers'].index(slow.name)}, 0\.[0-2]", logs)
+
+        def scanned():
+            lines = (
+                re.search(r"^baton_scan_source_values_total (\S+)", fleet.scrape(it), re.M) for it in fleet.workers
+            )
+            return [float(line[1]) for line in lines]
+
+        with slowed(slow.process.pid, stopped_s=0.15):
+            wait_for("the workers to know", is_known)
+            fleet.command("cancel", first)
+        before = scanned()
+        fleet.wait_for_version(second := fleet.submit(workflow, tmp_path / "data-2"), 1)
+        read = [now - then for now, then in zip(scanned(), before, strict=True)]
+        fleet.command("cancel", second)
+    assert read[fleet.workers.index(slow)] < 0.85 * sum(read) / 8

@@ -137,7 +137,8 @@ impl Coordinating<'_> {
         let (evens_out, is_hurried) = (evens_out || executor.start.is_tight, record.fruitless_epochs() > 2);
         let recovery = Recovery { keepers: &keepers, evens_out, is_hurried, awaited: &Default::default() };
         let recovery = (record.epoch > 1).then_some(recovery);
-        let work = preparation::share_out(&executor, submission, holdings, &head, recovery, split_pool);
+        let capacities = course.capacities(&executor, &holdings, &service.executors.slow_workers);
+        let work = preparation::share_out(&executor, submission, (holdings, &capacities), &head, recovery, split_pool);
         if record.epoch > 1 {
             let (sharing_time, (splits, most_splits_each)) = (began.elapsed() - start_time, split_pool.to_read());
             let (run, epoch) = (&record.run.id, record.epoch);

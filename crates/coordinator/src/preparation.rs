@@ -15,11 +15,11 @@ use crate::{
 };
 
 /// The work before the loop, which goes on from `head`: what is common to all workers, and what each has besides.
-/// The splits that are held back go into `split_pool`.
+/// The splits that are held back go into `split_pool`. Those that the loop reads are dealt by these `capacities`.
 pub(crate) fn share_out(
     executor: &Executor,
     submission: &Submission,
-    mut holdings: Vec<Holdings>,
+    (mut holdings, capacities): (Vec<Holdings>, &[u64]),
     head: &Head,
     recovery: Option<Recovery<'_>>,
     split_pool: &SplitPool,
@@ -29,7 +29,7 @@ pub(crate) fn share_out(
     let own = vec![Work::default(); holdings.len()];
     let common = Work { plan: Some(executor.plan_digest()), ..Work::default() };
     let mut preparation =
-        Preparation { executor, plan, start, submission, holdings, recovery, split_pool, common, own };
+        Preparation { executor, plan, start, capacities, submission, holdings, recovery, split_pool, common, own };
     let all_shards = BTreeSet::from_iter(0..plan.sizing.shards);
     plan.tables_read_in_loop().for_each(|table| preparation.need(table, &all_shards));
     for id in (0..plan.tables.len()).filter(|&id| start.begins_with(plan.tables[id].role)) {
@@ -50,6 +50,7 @@ struct Preparation<'a> {
     executor: &'a Executor,
     plan: &'a Plan,
     start: &'a Start,
+    capacities: &'a [u64],
     submission: &'a Submission,
     holdings: &'a [Holdings],
     recovery: Option<Recovery<'a>>,
@@ -127,6 +128,10 @@ impl Preparation<'_> {
     /// Gives whether the stage has to run, which it does not if the worker group has kept all that is wanted of it.
     fn share_out_splits(&mut self, stage: StageId, inputs: &[usize], wanted: &[Target]) -> bool {
         let Self { executor, plan, start, submission, holdings, recovery, .. } = *self;
+        let is_for_loop = plan.tables_read_in_loop().any(|table| wanted.contains(&Target::Table(table)));
+        let by_speed = (is_for_loop && self.capacities != start.capacities)
+            .then(|| Start { capacities: self.capacities.into(), ..start.clone() });
+        let start = by_speed.as_ref().unwrap_or(start);
         let assignment = Scan {
             executor,
             plan,

@@ -184,7 +184,14 @@ impl Answering<'_> {
             let (executor, holdings) =
                 start::join_all(service, start, loop_end.clone()).await.map_err(|it| Stop::Failed(it.0, it.1))?;
             let (head, pool) = (Head::default(), &loop_end.split_pool);
-            let work = preparation::share_out(&executor, submission, holdings, &head, None, pool);
+            let work = preparation::share_out(
+                &executor,
+                submission,
+                (holdings, &executor.start.capacities),
+                &head,
+                None,
+                pool,
+            );
             loop_end.begin(&executor, &head, Replacements::default(), work);
             self.within_time(compute(&executor, &loop_end)).await?;
             reservation.iter().for_each(|it| it.note_prepared());

@@ -55,12 +55,20 @@ pub(crate) struct Width {
 impl Width {
     /// That of the run's next epoch.
     pub fn of(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> Self {
+        Self::sparing(fleet, record, submission, record.layout.is_fine())
+    }
+
+    /// The fewest workers that it may keep when it leaves slow ones out.
+    pub fn least(fleet: &Fleet, record: &RunRecord, submission: &Submission) -> usize {
+        Self::sparing(fleet, record, submission, true).enough
+    }
+
+    fn sparing(fleet: &Fleet, record: &RunRecord, submission: &Submission, may_spare: bool) -> Self {
         let (layout, demand) = (&record.layout, &submission.demand);
         // The demand is a generous guess.
         let (homes, to_fit) =
             (layout.homes.len(), (demand.bytes / 2).max(submission.footprint_bytes) / fleet.me.table_bytes.max(1));
-        let spare =
-            if layout.is_fine() { homes.saturating_sub((homes - homes / 4).max(to_fit as usize + 1)) } else { 0 };
+        let spare = if may_spare { homes.saturating_sub((homes - homes / 4).max(to_fit as usize + 1)) } else { 0 };
         let asks = record.workers_wanted(demand.workers, fleet.host.now_ms());
         Self::new(asks.min(MAX_RUN_WORKERS), (homes, spare), fleet.size())
     }

@@ -27,6 +27,7 @@ use crate::{
     message::{Forecast, Message, Reply, Request},
     meter::{Meters, Reading, Survey, gather},
     neighbours::Neighbours,
+    slow_workers::SlowWorkers,
 };
 
 /// A stopped epoch's jobs have ended by then, and what is left is other runs'.
@@ -48,6 +49,8 @@ pub struct Executors {
     pub sorted_sink_rows: AtomicU64,
     /// By owner, for how long runs have had this worker's compute threads.
     pub compute_times: Mutex<BTreeMap<String, Duration>>,
+    /// What this worker has lately heard of others.
+    pub slow_workers: SlowWorkers,
     pub(crate) host: Host,
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) registry: Arc<Registry>,
@@ -82,6 +85,7 @@ impl Executors {
             (fleet.host.clone(), Arc::new(memory), Default::default());
         Arc::new(Self {
             compute_times: Mutex::default(),
+            slow_workers: SlowWorkers::default(),
             planning: Mutex::default(),
             left: Mutex::default(),
             memory,
@@ -211,7 +215,7 @@ impl Executors {
             }
             Request::IsRunning { fence } if self.planning.lock().contains(&fence) => Reply::Yes,
             Request::IsRunning { fence } => self.get(fence).map(|_| Reply::Yes)?,
-            Request::Effort { fence } => Reply::Efforts(self.get(fence)?.efforts_of_row().await?),
+            Request::Effort { fence, slow } => Reply::Efforts(self.get(fence)?.efforts_of_row(slow).await?),
             Request::Statistics { fence, stretch } => Reply::Counts(self.get(fence)?.statistics_of_row(stretch).await?),
             Request::NextSplit { fence, stage, wave, rank } => {
                 Reply::Split(self.get(fence)?.loop_end.as_ref()?.take_split(stage, wave, rank))

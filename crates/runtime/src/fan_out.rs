@@ -9,7 +9,10 @@ use baton_protocol::{Fence, Rank, copies::Member};
 use baton_submission::Tuning;
 use futures::future::join_all;
 
-use crate::message::{Effort, Joined, Reply, Request, RetryableFailure, Start};
+use crate::{
+    SlowRanks,
+    message::{Effort, Joined, Reply, Request, RetryableFailure, Start},
+};
 
 /// Those whom the coordinator calls itself.
 pub fn called_by_coordinator(tuning: &Tuning, workers: usize, coordinator: Rank) -> Vec<Rank> {
@@ -29,13 +32,18 @@ pub async fn start(fleet: &Fleet, worker_group: &[Member], caller: Rank, rank: R
     }
 }
 
-/// Of these workers and their rows, if all answer.
-pub async fn efforts(fleet: &Fleet, start: &Start, ranks: Vec<Rank>) -> Option<Vec<(Rank, Effort)>> {
-    let ask =
-        async |rank: Rank| match fleet.call(&start.worker_group[rank], &Request::Effort { fence: start.fence }).await {
-            Ok(Reply::Efforts(efforts)) => Some(efforts),
-            _ => None,
-        };
+/// Of these workers and their rows, if all answer. They are told who is `slow`.
+pub async fn efforts(
+    fleet: &Fleet,
+    start: &Start,
+    ranks: Vec<Rank>,
+    slow: Option<SlowRanks>,
+) -> Option<Vec<(Rank, Effort)>> {
+    let request = Request::Effort { fence: start.fence, slow };
+    let ask = async |rank: Rank| match fleet.call(&start.worker_group[rank], &request).await {
+        Ok(Reply::Efforts(efforts)) => Some(efforts),
+        _ => None,
+    };
     let rows: Option<Vec<_>> = join_all(ranks.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().collect();
     Some(rows?.concat())
 }

@@ -14,6 +14,7 @@
 //! | `fan_out` | the calls that the coordinator and the hubs make to their workers |
 //! | `isolation` | keeping apart the runs that are suspected of crashing workers |
 //! | `neighbours` | what other runs hold, for one that lacks room |
+//! | `slow_workers` | which workers the last long loop has found slow |
 
 /// Emits an event of the trace, if the executor's worker keeps one.
 macro_rules! trace {
@@ -32,6 +33,7 @@ mod memory;
 mod message;
 mod meter;
 mod neighbours;
+mod slow_workers;
 
 pub use crate::{
     executor::{Executor, Feedback, LoopLedger, USUAL_STAY, evaluate_until},
@@ -43,4 +45,5 @@ pub use crate::{
         Request, RetryableFailure, Start, Supply, Waves, Work,
     },
     meter::{Reading, Survey, explain},
+    slow_workers::{SlowRanks, SlowWorkers},
 };

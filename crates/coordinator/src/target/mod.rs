@@ -5,8 +5,9 @@
 //! versions under way are saved, and the next epoch finds all its rows in place.
 //!
 //! `pace` times the workers, and `speeds` is what is believed of them. `shares` says who has which rows, `prospect` what a
-//! target would gain and cost, and `shortage` why the run lacks workers.
+//! target would gain and cost, and `shortage` why the run lacks workers. `first_shares` go by what earlier runs have found.
 
+mod first_shares;
 mod pace;
 mod policy;
 mod prospect;
@@ -17,12 +18,13 @@ mod standby;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use baton_protocol::{copies::Member, layout::Layout};
-use baton_runtime::{Executor, RetryableFailure};
+use baton_protocol::{admission::Horizon, copies::Member, layout::Layout};
+use baton_runtime::{Executor, Holdings, RetryableFailure, SlowWorkers};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
+    first_shares::FirstShares,
     pace::Pace,
     policy::{LEAST_RELIEF, PATIENCE, Prospect, STANDBY_TIME, Situation, Step},
     prospect::Candidate,
@@ -61,6 +63,8 @@ struct Known {
     /// Whether the present epoch was begun for its shares' sake, and no standby has prepared them.
     evens_out: bool,
     speeds: Speeds,
+    /// They hold until the run moves rows by its own measurements.
+    first_shares: FirstShares,
     moves_for_speed: u32,
     /// The workers that were left out for being slow: when, and for how long.
     left_out: BTreeMap<String, (Instant, Duration)>,
@@ -96,6 +100,15 @@ impl Course {
     pub fn for_recovery(&self) -> (Arc<Keepers>, bool) {
         let known = self.0.lock();
         (known.keepers.clone(), known.evens_out)
+    }
+
+    /// By rank, each worker's due share of the splits that the loop reads.
+    pub fn capacities(&self, executor: &Executor, holdings: &[Holdings], slow: &SlowWorkers) -> Vec<u64> {
+        let known = &mut *self.0.lock();
+        if executor.start.epoch == 1 {
+            known.first_shares = FirstShares::new(executor, holdings, slow);
+        }
+        known.first_shares.capacities(&executor.start)
     }
 
     /// One that a recovery has had to take back stays.
@@ -180,11 +193,10 @@ impl Steering<'_> {
                 tracing::debug!(run = start.run.id, epoch = start.epoch, after = ?began.elapsed(), "the loop begins");
             }
             let (leavers, record) = (self.loop_end.leavers.peek(Clone::clone), lease.record());
-            let may_measure = leavers.is_empty() && record.layout.is_fine() && !start.is_tight;
+            let may_measure = leavers.is_empty() && !start.is_tight;
             let has_measured = may_measure && pace.look(&self, began.elapsed()).await;
 
-            let Width { enough, wanted } = Width::of(fleet, &record, self.setting.submission);
-            let width = Width::exactly(wanted);
+            let width = Width::exactly(Width::of(fleet, &record, self.setting.submission).wanted);
             let is_short = workers < width.wanted.min(fleet.known().len()) || self.loop_end.shortage.lock().is_some();
             let is_due = match watch.is_on_one_machine {
                 true => began.elapsed() >= LEAST_AGE_ALONE && asked_at.elapsed() >= ASKING_GAP_ALONE,
@@ -197,7 +209,7 @@ impl Steering<'_> {
             if is_due || must_ask {
                 let (service, submission) = (&lease.service, self.setting.submission);
                 let mut blocklist = setbacks.blocklist.clone();
-                if workers >= enough + leavers.len() {
+                if workers >= Width::least(fleet, &record, submission) + leavers.len() {
                     self.course.block_slow_workers(&mut blocklist, &record.workers);
                 }
                 let now =
@@ -233,10 +245,19 @@ impl Steering<'_> {
             // saved nothing must spend nothing on growing before this one has got somewhere.
             let must_wait = self.loop_end.waits_for_input() || record.fruitless_epochs() > 1;
             let iteration = iteration.filter(|_| !(complete < start.first && leavers.is_empty() && must_wait));
+            let mut left = record.last_version().saturating_sub(complete);
+            // A move for speed must not count on iterations that `until` may spare the run.
+            if prospect::is_wide(start)
+                && start.demand.work.horizon == Horizon::Until
+                && leavers.is_empty()
+                && candidate.as_ref().is_some_and(|it| it.prospect.workers <= workers)
+            {
+                left = start.demand.work.after(complete, left).iterations;
+            }
             let situation = Situation {
                 workers,
                 age: began.elapsed(),
-                pace: iteration.map(|iteration| (iteration, record.last_version().saturating_sub(complete))),
+                pace: iteration.map(|iteration| (iteration, left)),
                 notice: leavers.values().min().map(Instant::elapsed),
                 coordinator_leaves: !fleet.takes_work(),
                 short_notice,
@@ -284,8 +305,11 @@ impl Steering<'_> {
         }
     }
 
-    fn aim_at(&self, Candidate { record, left_out, .. }: &Candidate, prepared: Option<Keepers>) {
+    fn aim_at(&self, Candidate { record, left_out, goes_by_speed, .. }: &Candidate, prepared: Option<Keepers>) {
         let (known, is_prepared) = (&mut *self.course.0.lock(), prepared.is_some());
+        if *goes_by_speed {
+            known.first_shares = FirstShares::default();
+        }
         for name in left_out {
             let absence = known.left_out.get(name).map_or(FIRST_ABSENCE, |(_, before)| before.saturating_mul(2));
             known.left_out.insert(name.clone(), (Instant::now(), absence));

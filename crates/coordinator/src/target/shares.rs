@@ -57,6 +57,13 @@ impl<'a> Rows<'a> {
         Deal(self.splits.iter().map(|splits| even_out(&jobs(splits), capacities, is_giving_dear)).collect())
     }
 
+    /// Only those give splits away that are absent from these workers, or are to keep `parts` of less than a usual share.
+    pub fn relieve(&self, worker_group: &[Member], parts: &[f64], speeds: &[f64]) -> Deal {
+        let ranks = self.ranks_in(worker_group);
+        let jobs = |splits: &Vec<Owned>| Vec::from_iter(splits.iter().map(|&(owner, _, bytes)| (bytes, ranks[owner])));
+        Deal(self.splits.iter().map(|splits| relieved(jobs(splits), parts, speeds)).collect())
+    }
+
     /// For each worker of the epoch, its rank in another group.
     pub fn ranks_in(&self, worker_group: &[Member]) -> Vec<Option<Rank>> {
         let rank = |member: &Member| worker_group.binary_search_by(|other| other.name.cmp(&member.name)).ok();
@@ -121,4 +128,30 @@ impl<'a> Rows<'a> {
     fn dealt(&self, Deal(owners): &Deal) -> impl Iterator<Item = (&Owned, Rank)> {
         self.splits.iter().flatten().zip(owners.iter().flatten().copied())
     }
+}
+
+/// The new owners of jobs that each have a size, and an owner unless that is absent.
+fn relieved(mut jobs: Vec<(u64, Option<Rank>)>, parts: &[f64], speeds: &[f64]) -> Vec<Rank> {
+    let usual_bytes = jobs.iter().map(|(bytes, _)| *bytes as f64).sum::<f64>() / parts.len() as f64;
+    let mut room = Vec::from_iter(parts.iter().map(|&part| if part < 1.0 { part * usual_bytes } else { f64::MAX }));
+    for (bytes, owner) in &mut jobs {
+        *owner = owner.filter(|&rank| room[rank] >= *bytes as f64 / 2.0);
+        owner.inspect(|&rank| room[rank] -= *bytes as f64);
+    }
+    let capacity = |(part, speed): (&f64, &f64)| (256.0 * part.min(*speed)).ceil().max(1.0) as u64;
+    let capacities = Vec::from_iter(parts.iter().zip(speeds).map(capacity));
+    let unchanged = jobs.iter().map(|(_, owner)| *owner).collect::<Option<_>>();
+    unchanged.unwrap_or_else(|| even_out(&jobs, &capacities, true))
+}
+
+#[test]
+fn only_a_relieved_worker_gives_splits_away_and_the_quick_take_them() {
+    let owners = [&[0; 8][..], &[1; 10], &[2; 7], &[3; 7]].concat();
+    let after = |part| {
+        let jobs = owners.iter().map(|&owner| (1, Some(owner))).collect();
+        let chosen = relieved(jobs, &[part, 1.0, 1.0, 1.0], &[0.4, 1.0, 1.0, 0.7]);
+        assert_eq!(chosen[8..], owners[8..]);
+        [0, 1, 2, 3].map(|rank| chosen.iter().filter(|&&owner| owner == rank).count())
+    };
+    assert_eq!([after(1.0), after(0.625)], [[8, 10, 7, 7], [5, 10, 10, 7]]);
 }

@@ -168,7 +168,7 @@ impl Moving<'_> {
         let recovery = Some(Recovery { keepers, evens_out, is_hurried: false, awaited });
         let Setting { submission, head, .. } = self.setting;
         split_pool.clear();
-        preparation::share_out(executor, submission, holdings, head, recovery, split_pool)
+        preparation::share_out(executor, submission, (holdings, &executor.start.capacities), head, recovery, split_pool)
     }
 
     async fn run(&self, (work, own): (Work, Vec<Work>)) -> Result<(), Failure> {

@@ -62,6 +62,11 @@ impl Begun {
 }
 
 impl Executor {
+    /// The newest version that has opened on this worker.
+    pub fn newest_opened(&self) -> Version {
+        self.ahead.0.lock().opened
+    }
+
     pub(super) fn read_ahead(self: &Arc<Self>, version: Version, work: Work) {
         let mut coming = self.ahead.0.lock();
         // A single thread is never idle while another of its worker's is busy.

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{Executor, version};
 use crate::{
-    fan_out,
+    SlowRanks, fan_out,
     message::{Body, Effort, Fault, Joined, Open, Request, RetryableFailure, Start, Work},
 };
 
@@ -75,9 +75,12 @@ impl Executor {
     }
 
     /// What this worker has done so far, and each of its row if it is their hub.
-    pub(crate) async fn efforts_of_row(&self) -> Option<Vec<(Rank, Effort)>> {
-        let mut efforts = fan_out::efforts(&self.fleet, &self.start, self.called()).await?;
-        efforts.push((self.topology.rank, self.effort()));
+    pub(crate) async fn efforts_of_row(&self, slow: Option<SlowRanks>) -> Option<Vec<(Rank, Effort)>> {
+        slow.iter().for_each(|slow| self.executors.slow_workers.hear(&self.start.worker_group, slow));
+        let mut efforts = fan_out::efforts(&self.fleet, &self.start, self.called(), slow).await?;
+        let mut own = self.effort();
+        own.held_still = 1.0 - self.host.runtime.pulse().awake;
+        efforts.push((self.topology.rank, own));
         Some(efforts)
     }
 
@@ -119,7 +122,7 @@ impl Executor {
     pub fn open_everywhere(self: &Arc<Self>, open: &Open, mut work: Vec<Work>) {
         let complete_through =
             self.loop_end.as_ref().map_or(BEFORE_LOOP, |it| it.ledger().peek(Ledger::complete_through));
-        let common = Work { columns: self.choose_columns(), complete_through, ..open.work.clone() };
+        let common = Work { columns: self.choose_columns(complete_through), complete_through, ..open.work.clone() };
         let open = &Open { work: common, ..open.clone() };
         let mut take = |rank: Rank| (rank, std::mem::take(&mut work[rank]));
         let direct = match self.topology.grid {

@@ -240,6 +240,16 @@ impl Executor {
         })
     }
 
+    /// Passes the markers of all the edge's channels into this worker, but for its own. They are known to have no rows.
+    pub(super) fn pass_silent_channels(&self, edge: EdgeId, version: Version, state: Digest) -> Result<(), Fault> {
+        let inlet = self.inlets.of(self.plan.edges[edge].to);
+        let senders = inlet.channels.iter().filter(|(of, _)| *of == edge).count();
+        let channels = senders - 1 + if self.topology.has_bundles(edge) { senders } else { 0 };
+        let (run, epoch) = (&self.start.run.id, self.start.epoch);
+        trace!(self, event = "marker_implied", run, epoch, version, edge, channels);
+        inlet.state.update(|inlet| inlet.aligner.accept_merged(version, state, channels)).map_err(Fault::garbled)
+    }
+
     /// Waits for rows of `version` in one queue, and gives their senders credit.
     pub(super) async fn take(self: &Arc<Self>, target: Target, version: Version, queue: usize) -> Taken {
         let inlet = self.inlets.of(target);

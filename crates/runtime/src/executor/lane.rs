@@ -17,10 +17,10 @@ use tokio::sync::Semaphore;
 use super::{
     Executor, carried_files,
     fetch::{Answered, Asking},
+    head_start::HeadStart,
     inlet::Rows,
     outbox::StepOutbox,
     piecemeal::Piecemeal,
-    scan,
     sharing::Round,
     splits::SplitQueue,
     topology::{Parcel, check_savable},
@@ -81,6 +81,7 @@ pub(super) struct Slot {
     /// What is run in place of the source: one for each lane of a sharded stage, and else one for all. There may be none.
     pub remainders: Vec<Option<Arc<Remainder>>>,
     pub piecemeal: Arc<Piecemeal>,
+    pub head_start: Arc<HeadStart>,
 }
 
 /// A lane and the rows that it has yet to take.
@@ -191,7 +192,7 @@ impl Slot {
         (0..edges.len()).filter(|edge| edges[*edge].from == self.stage && !self.edges.contains(edge)).collect()
     }
 
-    fn count_lane(&self, stats: &[OperatorStats]) {
+    pub fn count_lane(&self, stats: &[OperatorStats]) {
         self.opened.executor.meter.add_lane(self.stage, stats);
         self.opened.executor.count_lane(self.stage, self.opened.version, stats);
         audit(self, stats);
@@ -304,7 +305,7 @@ impl Intake {
         Ok(match self {
             Self::Feed(feed) => (std::mem::replace(feed, Box::new(std::iter::empty())), true),
             Self::Splits(queue) => match queue.next().await {
-                Some(piece) => (scan::open(executor, slot.stage, piece, &slot.unwanted_edges()).await, false),
+                Some(piece) => (slot.open_split(piece).await, false),
                 None => (Box::new(std::iter::empty()), true),
             },
             Self::Shared(round) => round.feed(executor).await,

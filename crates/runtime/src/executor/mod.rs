@@ -12,11 +12,11 @@
 //!   and `differences` only what has changed of the rest.
 //!   `urgency` has a long step end for a job of an older version. `outline` has what all versions know of a stage.
 //!   By `sharing`, a worker runs rows of another that is behind.
-//! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache. A row may stay
-//!   and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
+//! - Before the loop: `splits` hands an input's splits to lanes, and `scan` reads each through the cache, the first with a
+//!   `head_start`. A row may stay and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - To other workers: `links`; and in a grid, `relay`, `bundles`, `condense` and `hub`.
+//! - To other workers: `links`; and in a grid, `relay`, `bundles`, `condense` and `hub`. By `whereabouts`, an empty exchange sends nothing.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
@@ -38,6 +38,7 @@ mod files;
 mod fill;
 mod fixed_columns;
 mod handover;
+mod head_start;
 mod hindrance;
 mod hub;
 mod inlet;
@@ -67,6 +68,7 @@ mod until;
 mod urgency;
 mod version;
 mod waves;
+mod whereabouts;
 
 use std::{
     collections::BTreeMap,

@@ -156,12 +156,14 @@ impl Executor {
         });
     }
 
-    /// Ends a version on all channels of the edge.
-    pub(super) async fn close(self: &Arc<Self>, opened: &Opened, edge: EdgeId) {
+    /// Ends a version on all channels of the edge. If that [is silent](Opened::is_silent), no other worker needs to be told.
+    pub(super) async fn close(self: &Arc<Self>, opened: &Opened, edge: EdgeId, is_silent: bool) {
         let (outlet, version, state) = (&self.outlets[edge].0, opened.version, opened.digest);
         outlet.until(|channels| channels.version == version).await;
         outlet.update(|channels| {
-            if let Some(relayed) = &self.relayed[edge] {
+            if is_silent {
+                self.close_silently(edge, channels, state);
+            } else if let Some(relayed) = &self.relayed[edge] {
                 let mut unsent = std::mem::take(&mut channels.unsent);
                 for position in std::mem::take(&mut channels.used) {
                     let Channel { to, has_opened: is_direct, .. } = channels.channels[position];
@@ -178,6 +180,19 @@ impl Executor {
             }
             channels.version += 1;
         });
+    }
+
+    fn close_silently(self: &Arc<Self>, edge: EdgeId, channels: &mut Channels, state: Digest) {
+        let rank = self.topology.rank;
+        let is_unused = |it: &Channel| it.kept_back.is_empty() && (it.to == rank || !it.has_opened);
+        let has_no_bundles = std::mem::take(&mut channels.unsent).bundles.is_empty();
+        assert!(has_no_bundles && channels.channels.iter().all(is_unused), "edge {edge} was taken to be empty");
+        channels.used.clear();
+        if let Some(own) = channels.position(rank) {
+            self.pass_silent_channels(edge, channels.version, state)
+                .unwrap_or_else(|fault| self.report(channels.version, fault));
+            self.close_channel(edge, channels, own, state);
+        }
     }
 
     fn close_channel(self: &Arc<Self>, edge: EdgeId, channels: &mut Channels, position: usize, state: Digest) {

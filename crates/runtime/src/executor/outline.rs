@@ -1,6 +1,6 @@
 //! What every version needs to know of a stage. It is read off the plan once for an epoch.
 
-use baton_plan::{Operator, Stage, TableId};
+use baton_plan::{JoinKind, Operator, Pipe, Stage, TableId};
 
 pub(super) struct Outline {
     /// See [`Stage::lookups`].
@@ -11,21 +11,33 @@ pub(super) struct Outline {
     pub needs_newest_rules: bool,
     /// Whether a lane that gets no rows gives none, and cannot fail. It need not run then.
     pub is_idle_without_rows: bool,
+    /// If there are any, the same is true of every lane while all of these tables are empty.
+    pub gates: Vec<TableId>,
 }
 
 impl Outline {
     pub fn of(stage: &Stage) -> Self {
         let (operators, applies_rules) = (stage.operators(), !stage.rule_calls().is_empty());
+        // A bad rule is an error even where no row meets it.
+        let is_idle_without_rows = !applies_rules && operators.iter().all(|pipe| is_idle_without_rows(&pipe.operator));
+        let gates = stage.pipes.iter().map(gate).collect::<Option<_>>();
         Self {
             lookups: stage.lookups(),
             operators: operators.len(),
             fetches: stage.fetches().len(),
             applies_rules,
             needs_newest_rules: stage.needs_newest_rules(),
-            // A bad rule is an error even where no row meets it.
-            is_idle_without_rows: !applies_rules && operators.iter().all(|pipe| is_idle_without_rows(&pipe.operator)),
+            is_idle_without_rows,
+            gates: gates.filter(|_| is_idle_without_rows && !stage.skips_settled_rows).unwrap_or_default(),
         }
     }
+}
+
+/// The table in which a row needs a match to go on. A key that is computed may fail, and so does not count.
+fn gate(pipe: &Pipe) -> Option<TableId> {
+    let Operator::Join(table, join) = &pipe.operator else { return None };
+    let is_plain = join.keys.iter().all(|(left, _)| left.as_column().is_some());
+    (is_plain && matches!(join.kind, JoinKind::Inner | JoinKind::Semi)).then_some(*table)
 }
 
 fn is_idle_without_rows(operator: &Operator) -> bool {

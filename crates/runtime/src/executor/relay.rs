@@ -21,6 +21,9 @@ use crate::message::{Body, Fault};
 
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
+/// Until an edge of the loop has first brought something, it takes this part of the columns. A dozen versions may open before
+/// that, and most edges are small. A large one sends its rows directly anyway.
+const UNKNOWN_DIVISOR: usize = 4;
 /// Fewer rows are passed on on the spot, which is quicker than the way to a compute thread and back.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -104,16 +107,19 @@ impl Relayed {
 
 impl Executor {
     /// On the coordinator, which is a receiver of every edge: how many columns are to relay each in the next version.
-    pub(super) fn choose_columns(&self) -> Vec<usize> {
+    pub(super) fn choose_columns(&self, complete_through: Version) -> Vec<usize> {
         let Some(grid) = self.topology.grid else { return Vec::new() };
-        let columns = |relayed: &Relayed| {
-            let (_, sent_bytes) = (*relayed.usual_bytes.lock())?;
+        let columns = |edge: EdgeId| {
+            let relayed = self.relayed[edge].as_ref().filter(|_| self.topology.scope(edge) != Scope::Once)?;
+            let Some((_, sent_bytes)) = *relayed.usual_bytes.lock() else {
+                return Some(grid.width().div_ceil(UNKNOWN_DIVISOR)).filter(|_| complete_through < self.start.first);
+            };
             let columns =
                 columns_for(sent_bytes * relayed.senders / self.topology.workers, self.start.tuning.quiet_bytes);
             // All columns together save a hop.
             Some(columns).filter(|columns| 2 * columns <= grid.width())
         };
-        self.relayed.iter().map(|relayed| relayed.as_ref().and_then(columns).unwrap_or(grid.width())).collect()
+        (0..self.relayed.len()).map(|edge| columns(edge).unwrap_or(grid.width())).collect()
     }
 
     /// Hands the end of a version to this worker's relays.

@@ -13,10 +13,7 @@ use baton_host::Shared;
 use baton_plan::{EdgeId, Target};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream::FuturesUnordered};
 
-use super::{
-    lane::{self, Intake, Slot},
-    scan,
-};
+use super::lane::{self, Intake, Slot};
 use crate::{
     memory::SplitKey,
     message::{Fault, Piece, Reply, Request, RetryableFailure, Supply},
@@ -97,7 +94,7 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
         }
         let slot = Arc::new(Slot { split: keys, ..slot.without(|edge| kept.contains(&edge)) });
         running.push(async move {
-            let feed = scan::open(executor, slot.stage, Piece::Split(input, split), &slot.unwanted_edges()).await;
+            let feed = slot.open_split(Piece::Split(input, split)).await;
             lane::run(&slot, part, Intake::Feed(feed)).await
         });
     }

@@ -24,6 +24,7 @@ use super::{
     allowance::contain,
     effort::Purpose,
     fetch,
+    head_start::HeadStart,
     lane::{self, Feed, Intake, Slot},
     sharing, skipping, splits,
     version::Opened,
@@ -68,9 +69,11 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         slot.piecemeal.expect(executor, rows as usize / executor.start.worker_group.len());
     }
     let slot = Arc::new(Slot { remainders: skipping::remainders(&slot).await, ..slot });
+    let is_shut = slot.skip_if_shut().await;
     if version == BEFORE_LOOP && matches!(stage.source, Source::Inputs { .. }) {
         splits::run(&slot, lanes_at_once(executor, id)).await?;
-    } else {
+        opened.read_stages.update(|read| read.insert(id));
+    } else if !is_shut {
         let intakes = intakes(&slot).await?;
         // Lanes that share an inlet must all be running: the rows for one that is not would use up the others' credit.
         let share_an_inlet = matches!(intakes.first(), Some(Intake::Inlet(_) | Intake::Waves(..)));
@@ -85,8 +88,9 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         slot.lookups.iter().flatten().for_each(|part| part.drop_packed_rows());
     }
 
+    let whereabouts = opened.note_whereabouts(id, is_shut).await;
     for &edge in &slot.edges {
-        executor.close(opened, edge).await;
+        executor.close(opened, edge, opened.is_silent(edge, whereabouts)).await;
     }
     if version != BEFORE_LOOP {
         executor.sharing.end_stage(id, version);
@@ -99,8 +103,16 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
 pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
     let (executor, version) = (&opened.executor, opened.version);
     let (stage, outline) = (&executor.plan.stages[id], &executor.outlines[id]);
-    let lookups =
-        join_all(Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)))).await;
+    let head_start = Arc::new(HeadStart::default());
+    let awaited = async {
+        let lookups = Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)));
+        (join_all(lookups).await, executor.directories(id, lanes_at_once(executor, id)).await)
+    };
+    let (lookups, directories) = tokio::select! {
+        biased;
+        awaited = awaited => awaited,
+        never = head_start.open(opened, id, lanes_at_once(executor, id)) => match never {},
+    };
     let has_lasting_source = match stage.source {
         Source::Table(table) if !executor.start.is_tight => {
             executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
@@ -108,7 +120,6 @@ pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
         _ => false,
     };
     let edges = opened.live_edges(id);
-    let directories = executor.directories(id, lanes_at_once(executor, id)).await;
     // A lane that waits for a bucket keeps its permit, but not its thread.
     let permits_each = 1 + usize::from(awaits_bucket(executor, id));
     let threads = Arc::new(Semaphore::new(permits_each * executor.host.runtime.threads()));
@@ -124,6 +135,7 @@ pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
         split: Default::default(),
         remainders: Vec::new(),
         piecemeal: Arc::default(),
+        head_start,
     }
 }
 

@@ -76,6 +76,8 @@ pub(super) struct Topology {
     windows: Vec<usize>,
     /// By edge.
     pub quiet_limits: Vec<QuietLimit>,
+    /// By edge: see [`Grid::way`].
+    way_numbers: Vec<usize>,
 }
 
 impl Topology {
@@ -108,6 +110,7 @@ impl Topology {
             combining: plan.edges.iter().filter(|it| matches!(it.route, Route::Combine(_))).map(|it| it.to).collect(),
             combiners,
             machines,
+            way_numbers: way_numbers(&plan),
             plan,
             rank,
             grid,
@@ -209,8 +212,7 @@ impl Topology {
     /// The edge's way through so many columns of the grid. One column does for an edge with one receiver.
     pub fn way(&self, edge: EdgeId, columns: usize) -> Way {
         let is_funnel = self.placement(self.plan.edges[edge].to) == Placement::Coordinator;
-        let number = self.plan.edges[..edge].iter().filter(|earlier| earlier.route.is_all_to_all()).count();
-        self.grid.expect("only a grid has relays").way(if is_funnel { 1 } else { columns }, number)
+        self.grid.expect("only a grid has relays").way(if is_funnel { 1 } else { columns }, self.way_numbers[edge])
     }
 
     /// Whether relays may copy the edge's rows. They give them to all receivers, so a sender's channel to itself is then
@@ -362,6 +364,24 @@ impl Topology {
         };
         edges.clone().map(window).collect()
     }
+}
+
+/// A stage's edges close together, so if they have the same relays, their markers share packets. But the relay of a hashed
+/// edge holds the rows of many receivers, so no two of those begin at the same column.
+fn way_numbers(plan: &Plan) -> Vec<usize> {
+    let (mut numbers, mut first) = (vec![0; plan.edges.len()], 0);
+    let mut relayed = Vec::from_iter((0..plan.edges.len()).filter(|&edge| plan.edges[edge].route.is_all_to_all()));
+    relayed.sort_by_key(|&edge| plan.edges[edge].from);
+    for of_stage in relayed.chunk_by(|&one, &other| plan.edges[one].from == plan.edges[other].from) {
+        let mut hashed = 0;
+        for &edge in of_stage {
+            let is_hashed = !matches!(plan.edges[edge].route, Route::Broadcast | Route::Coordinator);
+            numbers[edge] = first + if is_hashed { hashed } else { 0 };
+            hashed += usize::from(is_hashed);
+        }
+        first += hashed.max(1);
+    }
+    numbers
 }
 
 /// The window of one of so many channels: its part of the credit, but `least_bytes` if there is room for that.

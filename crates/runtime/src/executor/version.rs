@@ -3,18 +3,23 @@
 //! All of its stages and tables are under way at once, each waiting for what it needs. Several versions are under way
 //! at once too, and meet only where they take turns on a channel, and in the carried tables.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use arrow::{array::RecordBatch, datatypes::DataType};
 use baton_columns::{Batch, Iteration, ipc};
-use baton_host::in_place;
+use baton_host::{Shared, in_place};
 use baton_operators::Part;
 use baton_plan::{EdgeId, EvalError, Role, Scope, Source, StageId, TableId, Target};
 use baton_protocol::{BEFORE_LOOP, Digest, Version, grid::Way, saving::Saving};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::try_join4, stream::FuturesUnordered};
 
-use super::{Executor, ahead::Begun, carried, carried_files, feedback, fetch, fill::Built, stage};
+use super::{
+    Executor, ahead::Begun, carried, carried_files, feedback, fetch, fill::Built, stage, whereabouts::Findings,
+};
 use crate::{
     memory::Keeping,
     message::{Fault, Open, RetryableFailure, Supply, Work},
@@ -35,6 +40,9 @@ pub(super) struct Opened {
     pub work: Work,
     pub begun: Begun,
     pub built: Built,
+    /// Before the loop: the stages that have read their inputs.
+    pub read_stages: Shared<BTreeSet<StageId>>,
+    pub whereabouts: Findings,
     /// The size of all its tables that cannot be spilled.
     pub resident_bytes: AtomicU64,
 }
@@ -84,6 +92,8 @@ impl Opened {
             begun: executor.ahead.open(version),
             binding: tokio::sync::Mutex::default(),
             built: Built::default(),
+            read_stages: Shared::default(),
+            whereabouts: Findings::default(),
             resident_bytes: 0.into(),
             version,
             last,

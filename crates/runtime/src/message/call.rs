@@ -41,7 +41,13 @@ pub enum Request {
     /// is still in the epoch.
     IsRunning { fence: Fence },
     /// How busy the epoch has kept the worker. Gets [`Reply::Efforts`].
-    Effort { fence: Fence },
+    Effort {
+        /// The epoch's.
+        fence: Fence,
+        /// Who has been slow so far, once the coordinator can tell.
+        #[serde(default)]
+        slow: Option<crate::SlowRanks>,
+    },
     /// To the coordinator: one more split to read before the loop. Gets [`Reply::Split`].
     NextSplit {
         /// The epoch's.
@@ -179,6 +185,9 @@ pub struct Effort {
     pub busy: Duration,
     /// The same for those passes, each of which serves many versions.
     pub settling: Duration,
+    /// For what part of the last seconds its process was held still. Jobs that are shorter than its waking moments hide that.
+    #[serde(default)]
+    pub held_still: f64,
     /// The seconds that each of the newest versions has added to `busy`, in a ring.
     recent: [f32; Self::RECENT as usize],
 }
