@@ -79,6 +79,16 @@ def test_a_fork_of_a_fork_pins_the_new_column_in_a_file_that_was_pruned_between(
     assert desk.answer(wide) == (sum(columns["fees"].sum() for columns in years.values()),)
 
 
+def test_a_fork_reads_the_many_files_that_its_parent_has_pruned_and_none_that_came_later(desk):
+    days = [amounts(day, "paid")["paid"][:5] for day in range(81)]
+    for day, paid in enumerate(days[:80]):
+        desk.put(f"t/day={day}/0.parquet", {"paid": paid})
+    parent = desk.run("SELECT sum(paid) AS x FROM t WHERE day = 7")
+    desk.put("t/day=80/0.parquet", {"paid": days[80]})
+    fork = desk.fork(parent, 1, "SELECT sum(paid) AS x FROM t WHERE day > 2")
+    assert (desk.answer(parent), desk.answer(fork)) == ((days[7].sum(),), (sum(it.sum() for it in days[3:80]),))
+
+
 def test_a_column_that_a_file_lacks_is_no_reason_to_pin_it_again(desk):
     desk.put("t/0.parquet", amounts(0, "paid", "other"))
     desk.put("t/1.parquet", new := amounts(1, "paid", "other", "fees"))
