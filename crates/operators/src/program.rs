@@ -324,7 +324,7 @@ impl Compiler<'_> {
             Operator::PartialAggregate(aggregation) => aggregate(aggregation, Phase::Partial),
             Operator::PartialMerge(aggregation) => aggregate(aggregation, Phase::PartialMerge),
             Operator::MergeAggregate(aggregation) => aggregate(aggregation, Phase::Merge),
-            Operator::Window(window) => starter(WindowSpec::new(window, pipe.reuse.is_streaming, kernels), Window::new),
+            Operator::Window(window) => starter(WindowSpec::new(window, pipe, kernels), Window::new),
             Operator::PartialTopK { keys, order_by, limit, share: Some(share) } => {
                 let spec = |limit| Arc::new(PartialTopKSpec::new(keys, order_by, limit, kernels));
                 let (few, all, misses) = (spec(Limit::Rows(*share)), spec(*limit), self.misses.clone());

@@ -13,10 +13,12 @@ use crate::{Columns, Expr, ExprKind, Operator, Pipe, Placement, Plan, Role, Scop
 const SORTING_COST: u64 = 40;
 /// A filter counts as so many uses in the order of the columns, as most batches then skip all that comes after it.
 const SUBSET_WEIGHT: u64 = 32;
+/// A join with several matches to a key counts as so many, as each match is then a constant and no pair is listed.
+const PAIR_USES: usize = 24;
 
 impl Plan {
-    /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up floats, or terms that
-    /// move with the state. Other loops skip most rows. Only those columns that turn out to have few values are of use.
+    /// The columns of `table` by which all its rows are grouped, joined or filtered in each iteration, to add up floats or terms that
+    /// move with the state, or to meet several matches each. Other loops skip most rows. Only those columns that turn out to have few values are of use.
     /// Each comes with the number of calls and joins that go by it.
     pub fn categories(&self, table: TableId) -> Vec<(usize, u64)> {
         let described = &self.tables[table];
@@ -27,10 +29,10 @@ impl Plan {
             (Vec::from_iter((0..described.schema.fields().len()).map(Origin::Column)), Found::default());
         for stage in self.stages.iter().filter(|stage| stage.scope == Scope::EachVersion) {
             if matches!(stage.source, Source::Table(source) if source == table) {
-                found.search(&stage.pipes, &origins);
+                found.search(self, &stage.pipes, &origins);
             }
         }
-        let pays = found.has_costly_sums && found.uses.saturating_mul(self.graph.iterations) >= 2 * SORTING_COST;
+        let pays = found.is_costly && found.uses.saturating_mul(self.graph.iterations) >= 2 * SORTING_COST;
         found.columns.into_iter().filter(|_| pays).collect()
     }
 }
@@ -70,35 +72,46 @@ struct Found {
     /// How many calls and joins go by each, and by any.
     columns: BTreeMap<usize, u64>,
     uses: u64,
-    has_costly_sums: bool,
+    is_costly: bool,
 }
 
 impl Found {
     /// `origins` are those of the input's columns.
-    fn search(&mut self, pipes: &[Pipe], origins: &[Origin]) {
+    fn search(&mut self, plan: &Plan, pipes: &[Pipe], origins: &[Origin]) {
         let origin = |value: &Expr| Origin::of(value, origins);
         for pipe in pipes {
             match &pipe.operator {
                 Operator::PartialAggregate(aggregation) => {
                     let sums = aggregation.calls.iter().filter(|call| !call.function.ignores_duplicates());
-                    self.has_costly_sums |= sums
+                    self.is_costly |= sums
                         .flat_map(|call| &call.arguments)
                         .any(|term| Origin::moves(term, origins) || term.data_type.is_floating());
                     self.add(aggregation.keys.iter().map(origin), 1 + aggregation.calls.len(), 1);
                 }
-                Operator::Join(_, join) if join.condition.is_none() && join.kind.gives_right_columns() => {
-                    self.add(join.keys.iter().map(|(left, _)| origin(left)), 1, 1);
+                Operator::Join(table, join) if join.kind.gives_right_columns() => {
+                    let has_repeats = plan.tables[*table].has_repeats && !join.keys.is_empty();
+                    if join.condition.is_some() && !has_repeats {
+                        continue;
+                    }
+                    self.is_costly |= has_repeats;
+                    self.add(
+                        join.keys.iter().map(|(left, _)| origin(left)),
+                        if has_repeats { PAIR_USES } else { 1 },
+                        1,
+                    );
                     let mut origins = origins.to_vec();
                     origins.resize(pipe.schema.fields().len(), Origin::Moving);
-                    self.search(&pipe.readers, &origins);
+                    self.search(plan, &pipe.readers, &origins);
                 }
                 // The rows of a fixed subset are then read one after the other.
                 Operator::Filter(condition) if !condition.depends_on_version() => {
                     self.add(columns_of([condition]).into_iter().map(|at| origins[at]), 1, SUBSET_WEIGHT);
-                    self.search(&pipe.readers, origins);
+                    self.search(plan, &pipe.readers, origins);
                 }
-                Operator::UnlessLast => self.search(&pipe.readers, origins),
-                Operator::Project(values) => self.search(&pipe.readers, &Vec::from_iter(values.iter().map(origin))),
+                Operator::UnlessLast => self.search(plan, &pipe.readers, origins),
+                Operator::Project(values) => {
+                    self.search(plan, &pipe.readers, &Vec::from_iter(values.iter().map(origin)))
+                }
                 _ => {}
             }
         }

@@ -99,7 +99,8 @@ impl<'a> Printer<'a> {
     }
 
     fn table(&self, table: TableId) -> u128 {
-        let Table { role, scope, placement, schema, fingerprint: _, by_split: _ } = &self.plan.tables[table];
+        let Table { role, scope, placement, schema, fingerprint: _, by_split: _, has_repeats: _ } =
+            &self.plan.tables[table];
         let types = each(schema.fields(), |field| hash(field.data_type()));
         hash((self.arrived(Target::Table(table)), role, scope, placement, types))
     }

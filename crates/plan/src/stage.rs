@@ -354,6 +354,8 @@ pub struct Table {
     pub fingerprint: u128,
     /// For a prepared table each of whose rows comes from one split, on the worker that has read it.
     pub by_split: Option<crate::SplitFingerprint>,
+    /// Whether a join is expected to find several of its rows for a key.
+    pub has_repeats: bool,
 }
 
 /// What a table is for. The numbers are positions in the lists of [`Graph`].

@@ -42,11 +42,37 @@ fn normal(key: u64) -> f64 {
 
 fn poissons(arguments: &Arguments) -> Result<ArrayRef> {
     let (means, keys) = (arguments[0].values::<Float64Type>(), of_rows(&arguments.all[1..], arguments.rows)?);
+    // A bootstrap has one mean for all rows.
+    let usual = (arguments.rows > 0).then(|| means(0)).flatten().map(|mean| (mean, first_chances(mean)));
     arguments.values::<Int64Type>(|row| match known!(means(row)) {
+        mean @ 0.0..10.0
+            if let Some((_, chances)) = usual.as_ref().filter(|usual| usual.0 == mean)
+                && let Some(count) = among_first(chances, uniform(keys[row], 3)) =>
+        {
+            Ok(Some(count))
+        }
         mean @ 0.0..10.0 => Ok(Some(small_poisson(mean, uniform(keys[row], 3)))),
         mean @ 10.0..=GREATEST_MEAN => Ok(Some(large_poisson(mean, keys[row]))),
         mean => Err(format!("needs a mean from 0 to {GREATEST_MEAN}, and not {mean}")),
     })
+}
+
+/// The chances of the counts from zero on.
+fn first_chances(mean: f64) -> [f64; 6] {
+    let mut chances = [libm::exp(-mean); 6];
+    (1..chances.len()).for_each(|count| chances[count] = chances[count - 1] * (mean / count as f64));
+    chances
+}
+
+/// [`small_poisson`] without a branch that could be guessed wrong, if the count is one of those with these `chances`.
+#[inline]
+fn among_first(chances: &[f64; 6], mut rest: f64) -> Option<i64> {
+    let (mut count, mut goes_on) = (0, true);
+    for &chance in chances {
+        goes_on &= (rest > chance) & (chance > 1e-18);
+        (rest, count) = (rest - chance, count + i64::from(goes_on));
+    }
+    (!goes_on).then_some(count)
 }
 
 /// By inversion.
@@ -71,4 +97,14 @@ fn large_poisson(mean: f64, key: u64) -> i64 {
         (count >= 0.0 && height <= count * libm::log(mean) - mean - libm::lgamma(count + 1.0)).then_some(count as i64)
     };
     (2..).find_map(attempt).expect("the tries have no end")
+}
+
+#[test]
+fn the_first_counts_are_those_of_inversion() {
+    for mean in [0.0, 1e-20, 1e-7, 0.3, 1.0, 4.5, 9.99] {
+        let draws = (0..5000).map(|key| uniform(key, 3)).chain([1e-16, 1.0 - 1e-16]);
+        for (draw, count) in draws.map(|draw| (draw, small_poisson(mean, draw))) {
+            assert_eq!(among_first(&first_chances(mean), draw), (count < 6).then_some(count), "{mean} {draw}");
+        }
+    }
 }

@@ -1,17 +1,21 @@
 //! Moves dates and timestamps by an interval that has one length, without a calendar.
 
 use arrow::{
-    datatypes::{DataType, IntervalMonthDayNano, TimeUnit},
+    array::AsArray,
+    datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit},
     temporal_conversions::NANOSECONDS_IN_DAY,
 };
 use datafusion_common::ScalarValue;
 use datafusion_expr::Operator;
 
-use super::operand::{IntOperand, int_column};
+use super::{
+    both_valid,
+    operand::{IntOperand, int_column},
+};
 use crate::{
-    Column, Int,
+    Column, Int, Ints, Values,
     column::{Width, with_width},
-    simd,
+    simd::{self, Side},
 };
 
 /// The calendar of the plain path has all days that are no further from 1970.
@@ -28,9 +32,10 @@ pub fn interval_steps(data_type: &DataType, interval: IntervalMonthDayNano) -> O
     is_even.then(|| (length / step).try_into().ok())?
 }
 
-/// `times + interval` or `times - interval`, for a constant.
+/// `times + interval` or `times - interval`, for a constant, or for dates and whole days.
 pub(super) fn moved(operator: Operator, times: &Column, interval: &Column, data_type: &DataType) -> Option<Column> {
-    let &ScalarValue::IntervalMonthDayNano(Some(interval)) = interval.as_constant()? else { return None };
+    let Some(constant) = interval.as_constant() else { return moved_by_days(operator, times, interval, data_type) };
+    let &ScalarValue::IntervalMonthDayNano(Some(interval)) = constant else { return None };
     let steps = interval_steps(data_type, interval).filter(|_| times.data_type() == data_type)?;
     let steps = match operator {
         Operator::Plus => steps,
@@ -48,6 +53,21 @@ pub(super) fn moved(operator: Operator, times: &Column, interval: &Column, data_
         let slots = simd::map(&times.ints()?.to_buffer::<T>(), move |slot| slot.wrapping_add(T::wrap(steps)));
         int_column(data_type, slots, bounds, times.nulls().cloned())
     }))
+}
+
+fn moved_by_days(operator: Operator, dates: &Column, intervals: &Column, data_type: &DataType) -> Option<Column> {
+    let is_move = matches!(operator, Operator::Plus | Operator::Minus);
+    (is_move && *data_type == DataType::Date32 && dates.data_type() == data_type).then_some(())?;
+    let Values::Arrow(array) = intervals.values() else { return None };
+    let spans = array.as_primitive_opt::<IntervalMonthDayNanoType>()?.values();
+    (spans.iter().fold(0, |rest, span| rest | i64::from(span.months) | span.nanoseconds) == 0).then_some(())?;
+    let (days, starts) = (Ints::new(Vec::from_iter(spans.iter().map(|span| span.days))).narrowed(), dates.ints()?);
+    let reach = |all: &Ints| i128::from(all.min()).abs().max(i128::from(all.max()).abs());
+    (reach(&days) + reach(&starts.narrowed()) <= MOST_DAYS).then_some(())?;
+    let (days, starts, sign) =
+        (days.to_buffer::<i32>(), starts.to_buffer::<i32>(), if operator == Operator::Plus { 1 } else { -1 });
+    let moved = simd::zip(Side::Slots(&starts), Side::Slots(&days), dates.rows(), move |date, days| date + sign * days);
+    Some(Column::from_ints(DataType::Date32, Ints::new(moved).narrowed(), both_valid(dates, intervals)))
 }
 
 fn nanoseconds(days: i32, rest: i64) -> i128 {

@@ -1,5 +1,6 @@
 //! Chooses vector instructions at run time, because the machines of one cluster differ.
 
+mod bins;
 mod bitwise;
 mod compress;
 mod cuts;

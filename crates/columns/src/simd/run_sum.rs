@@ -3,8 +3,15 @@
 //! A term is added to a far larger number, an **anchor**. What that addition rounds off is added to a finer anchor, and so
 //! on. While the sums keep their anchors' exponents, their bits count whole units, and can be added up as integers. With
 //! two anchors, only a term that is many billion times smaller than the largest may be rounded by the last.
+//! A piece whose terms are too far apart for any anchors goes to [`Bins`].
 
-use super::{Simd, floats::with_floats, register::Register, vectorised};
+use super::{
+    Simd,
+    bins::{self, Bins},
+    floats::with_floats,
+    register::Register,
+    vectorised,
+};
 
 const FRACTION_BITS: u64 = 52;
 /// A piece has so many registers of terms. They are added in two chains, which do not wait for each other.
@@ -17,6 +24,7 @@ const ROOM_BITS: u64 = 4;
 const SLACK_BITS: u64 = 4;
 /// The units of so many pieces fit in 63 bits.
 const MOST_PIECES: usize = 240;
+const _: () = assert!(MOST_PIECES * PIECE_REGISTERS * 8 <= bins::MOST_TERMS);
 /// All but two are used only while many pieces need them, as those of probabilities may.
 const ANCHORS: usize = 5;
 /// A piece that needs a further anchor counts against so many that do not.
@@ -41,6 +49,11 @@ pub struct RunSum {
     trial: usize,
     debt: usize,
     pieces: usize,
+    bins: Option<Box<Bins>>,
+    has_binned: bool,
+    /// How many more pieces go straight to the bins, and how many did since the last that the anchors took.
+    binning: usize,
+    streak: usize,
 }
 
 /// What a piece has come to. It is added whole or not at all.
@@ -76,6 +89,9 @@ impl RunSum {
         if std::mem::take(&mut self.pieces) == 0 {
             return;
         }
+        if let (true, Some(bins)) = (std::mem::take(&mut self.has_binned), &mut self.bins) {
+            bins.finish(out);
+        }
         for (units, anchor) in self.units.iter_mut().zip(self.anchors) {
             let total: i64 = std::mem::take(units).iter().sum();
             let (rounded, unit) = (total as f64 as i64, f64::from_bits(anchor.to_bits() + 1) - anchor);
@@ -88,6 +104,10 @@ impl RunSum {
     /// Takes a piece, with its `outcome` if that is known.
     #[inline(never)]
     fn add_carefully(&mut self, terms: &[f64], outcome: Option<Outcome>, out: &mut Vec<f64>) {
+        if let (Some(fewer), None) = (self.binning.checked_sub(1), &outcome) {
+            self.binning = fewer;
+            return self.bin(terms, out);
+        }
         let (mut further, mut has_chosen) = (self.further, false);
         let mut outcome = outcome.unwrap_or_else(|| self.cut_with(further, terms));
         loop {
@@ -103,28 +123,23 @@ impl RunSum {
                         self.choose_anchors(terms, out);
                     }
                     if further == ANCHORS - 2 {
-                        return self.add_apart(terms, out);
+                        (self.binning, self.streak) = (self.streak, (2 * self.streak + 1).min(TRIAL_PIECES));
+                        return self.bin(terms, out);
                     }
                     further += 1;
                 }
             }
             outcome = self.cut_with(further, terms);
         }
-        self.trial = self.trial.saturating_sub(1);
+        (self.trial, self.streak) = (self.trial.saturating_sub(1), 0);
         if self.trial == 0 && self.further > 0 {
             (self.further, self.trial, self.debt) = (self.further - 1, TRIAL_PIECES, MOST_DEBT);
         }
     }
 
-    /// Gives out the terms that are too small for any anchor, and adds the others.
-    fn add_apart(&mut self, terms: &[f64], out: &mut Vec<f64>) {
-        let (mut copy, least) = ([0.0; 8 * PIECE_REGISTERS], self.anchors[ANCHORS - 1]);
-        for (slot, &term) in copy.iter_mut().zip(terms) {
-            if term != 0.0 && term.abs() < least { out.push(term) } else { *slot = term }
-        }
-        if self.cut_with(ANCHORS - 2, &copy[..terms.len()]) != Outcome::Added {
-            out.extend_from_slice(&copy[..terms.len()]);
-        }
+    fn bin(&mut self, terms: &[f64], out: &mut Vec<f64>) {
+        self.bins.get_or_insert_default().add(terms, out);
+        (self.has_binned, self.pieces) = (true, self.pieces + 1);
     }
 
     fn choose_anchors(&mut self, terms: &[f64], out: &mut Vec<f64>) {

@@ -1,9 +1,11 @@
 //! The kernel that moves dates and timestamps, against the plain path.
 
+use std::sync::Arc;
+
 use arrow::{
-    array::Int64Array,
+    array::{ArrayRef, Date32Array, Int64Array, IntervalMonthDayNanoArray},
     compute::cast,
-    datatypes::{DataType::*, TimeUnit},
+    datatypes::{DataType::*, IntervalMonthDayNano, TimeUnit},
 };
 use baton_expr::{Expr, ExprKind};
 use datafusion_common::ScalarValue;
@@ -30,5 +32,25 @@ fn times_are_moved_as_on_the_plain_path() {
         let operator = if random.random() { Plus } else { Minus };
         let kind = ExprKind::Binary(operator, Expr::column(0, data_type.clone()).into(), interval.into());
         check(&Expr { kind, data_type }, &Batch::new(vec![times], 9), &at, seed);
+    }
+}
+
+#[test]
+fn each_date_is_moved_by_its_own_days_as_on_the_plain_path() {
+    let at = iteration(vec![], vec![]);
+    for seed in super::seeds(1000) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let [dates, days] = [7, 2].map(|null| {
+            let most = i32::MAX >> random.random_range(0..31);
+            Vec::from_iter((0..9).map(|row| (row != null).then(|| random.random_range(-most..=most))))
+        });
+        let (months, rest) = *[(0, 0), (0, 0), (1, 0), (0, 86_400_000_000_000)].choose(random).unwrap();
+        let spans = days.into_iter().map(|days| Some(IntervalMonthDayNano::new(months, days?, rest)));
+        let arrays: [ArrayRef; 2] =
+            [Arc::new(Date32Array::from(dates)), Arc::new(IntervalMonthDayNanoArray::from_iter(spans))];
+        let [date, span] = [0, 1].map(|at| Expr::column(at, arrays[at].data_type().clone()).into());
+        let kind = ExprKind::Binary(if random.random() { Plus } else { Minus }, date, span);
+        let batch = Batch::new(arrays.iter().map(Column::from_arrow).collect(), 9);
+        check(&Expr { kind, data_type: Date32 }, &batch, &at, seed);
     }
 }

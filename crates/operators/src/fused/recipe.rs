@@ -13,7 +13,7 @@ use super::{
 use crate::{Result, keys::run_starts, lane::Downstream, layers::Layers, order::changes_if_sorted};
 
 /// Runs are added up in a program if they have so many rows on average.
-const RUN_ROWS: usize = 512;
+const RUN_ROWS: usize = 128;
 
 /// A position in [`Bound::columns`].
 pub(super) type Slot = usize;

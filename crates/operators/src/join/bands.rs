@@ -1,13 +1,20 @@
-//! A join with no key and a few right rows: bands of a score, words to look for, or cutoffs to compare.
+//! A join with a few right rows, in all or for each key: bands of a score, words to look for, or cutoffs to compare.
 //!
-//! Each right row is tried as constants against the whole batch, so no pair is listed until it is known to match.
+//! Each right row is tried as constants against the whole batch, or a run of one key, so no pair is listed until it is known to match.
 
 use arrow::buffer::BooleanBuffer;
-use baton_columns::{Batch, Kernels, Selection};
+use baton_columns::{
+    Batch, Kernels, Selection,
+    simd::{self, Side},
+};
 use baton_plan::{Expr, ExprKind, Operator, Pipe};
 
-use super::Join;
-use crate::{Result, keys::MISSING, lane::Downstream};
+use super::{Index, Join};
+use crate::{
+    Result,
+    keys::{Id, MISSING},
+    lane::Downstream,
+};
 
 /// Each right row costs a pass of its own, which pays only over many left rows.
 const LEAST_LEFT_ROWS: usize = 256;
@@ -35,6 +42,39 @@ impl Join {
         let is_keyless = spec.right_exprs.is_empty() && (spec.condition.is_some() || is_sweep) && !spec.keeps_right();
         let fits = left.rows() >= LEAST_LEFT_ROWS && (2..=MOST_RIGHT_ROWS).contains(&right.rows());
         is_keyless && fits && spec.kernels == Kernels::Fast
+    }
+
+    /// Where each run of left rows with one of the `ids` starts, and then the number of rows; if bands suit them.
+    pub(super) fn runs_for_bands(&self, ids: &[Id], index: &Index) -> Option<Vec<u32>> {
+        let spec = &self.spec;
+        let needs_no_order = spec.summed_from.is_some() || spec.search.is_some();
+        let suits = spec.condition.is_some() || (spec.gives_pairs() && needs_no_order);
+        let has_repeats = !spec.right_exprs.is_empty() && !index.keys.is_unique() && spec.row_key.is_empty();
+        let is_large = ids.len() >= LEAST_LEFT_ROWS && spec.kernels == Kernels::Fast;
+        (suits && has_repeats && is_large && !spec.keeps_right()).then_some(())?;
+        let (earlier, later) = (Side::Slots(&ids[..ids.len() - 1]), Side::Slots(&ids[1..]));
+        let changes = simd::zip_bits(earlier, later, ids.len() - 1, |earlier, later| earlier != later);
+        let starts =
+            (LEAST_LEFT_ROWS * (simd::count_set(&changes) + 1) <= ids.len()).then(|| simd::run_bounds(&changes))?;
+        let has_few = |run: &[u32]| index.keys.rows_of(ids[run[0] as usize]).len() <= MOST_RIGHT_ROWS;
+        starts.windows(2).all(has_few).then_some(starts)
+    }
+
+    pub(super) fn push_runs(
+        &self,
+        left: &Batch,
+        (ids, starts): (&[Id], &[u32]),
+        index: &Index,
+        next: &mut Downstream,
+    ) -> Result<()> {
+        starts.windows(2).try_for_each(|run| {
+            let (first, rows) = (run[0] as usize, (run[1] - run[0]) as usize);
+            let (left, matches) = (left.slice(first, rows), index.keys.rows_of(ids[first]));
+            match matches.len() {
+                0 => self.matcher.emit_left(left, BooleanBuffer::new_unset(rows), next),
+                count => self.push_bands(left, &index.rows.slice(matches.start as usize, count), next),
+            }
+        })
     }
 
     pub(super) fn push_bands(&self, left: Batch, right: &Batch, next: &mut Downstream) -> Result<()> {

@@ -281,6 +281,9 @@ impl Join {
                 self.matcher.push_beside(left, &right, next)
             }
             Found::One(positions, right) => self.matcher.push_beside(left, &right.take(&positions), next),
+            Found::Ids(ids) if let Some(starts) = self.runs_for_bands(&ids, index) => {
+                self.push_runs(&left, (&ids, &starts), index, next)
+            }
             Found::Ids(ids) if self.spec.search.is_some() && !keys.is_unique() => {
                 let mut left_matched = vec![false; left.rows()];
                 self.matcher.try_matches(&left, index, &ids, &mut left_matched, next)?;

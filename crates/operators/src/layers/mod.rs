@@ -89,6 +89,6 @@ impl Layers {
 }
 
 /// Layers must be evaluated all at once. If their values are too large for that, they are left to the plain way.
-pub(crate) fn unless_wide(outcome: Result<Option<Batch>>) -> Result<Option<Batch>> {
+pub(crate) fn unless_wide<T>(outcome: Result<Option<T>>) -> Result<Option<T>> {
     if let Err(EvalError::NoRoom(_)) = outcome { Ok(None) } else { outcome }
 }

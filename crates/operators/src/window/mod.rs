@@ -5,6 +5,7 @@ mod layered;
 mod layout;
 mod pieces;
 mod position;
+mod quantiles;
 mod spilled;
 
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use std::sync::Arc;
 use arrow::compute::SortOptions;
 use baton_columns::{Batch, Column, Evaluator, Iteration, Kernels, Selection};
 use baton_functions::Earlier;
-use baton_plan::{AggregateCall, EvalError, Expr, WindowCall, WindowFunction, has_floats};
+use baton_plan::{AggregateCall, EvalError, Expr, Pipe, WindowCall, WindowFunction, has_floats};
 
 use self::{
     frame::{Frames, RangeKey},
     layout::Layout,
     pieces::{Held, Piece},
+    quantiles::Quantiles,
     spilled::Spilled,
 };
 use crate::{
@@ -43,11 +45,13 @@ pub(crate) struct WindowSpec {
     arguments: Vec<Evaluator>,
     is_streaming: bool,
     takes_layers: bool,
+    quantiles: Option<Quantiles>,
     kernels: Kernels,
 }
 
 impl WindowSpec {
-    pub fn new(window: &baton_plan::Window, is_streaming: bool, kernels: Kernels) -> Self {
+    pub fn new(window: &baton_plan::Window, pipe: &Pipe, kernels: Kernels) -> Self {
+        let is_streaming = pipe.reuse.is_streaming;
         let evaluator =
             |exprs: Vec<&Expr>| Evaluator::with_kernels(&Vec::from_iter(exprs.into_iter().cloned()), kernels);
         Self {
@@ -58,6 +62,7 @@ impl WindowSpec {
             arguments: window.calls.iter().map(|call| evaluator(call.function.arguments())).collect(),
             is_streaming,
             takes_layers: is_streaming && kernels == Kernels::Fast && window.suits_layers(),
+            quantiles: Quantiles::of(window, pipe).filter(|_| kernels == Kernels::Fast),
             kernels,
         }
     }
@@ -77,15 +82,22 @@ impl WindowSpec {
         }
     }
 
-    /// `rows` with the results beside them, if their partitions can be told apart without a table.
-    fn of_whole_partitions(&self, rows: &Batch, next: &mut Downstream) -> Result<Option<Batch>> {
+    /// Emits `rows` with their results, if their partitions can be told apart without a table. Gives whether it has.
+    fn give_whole_partitions(&self, rows: &Batch, next: &mut Downstream) -> Result<bool> {
         if self.takes_layers
-            && let Some(results) = self.of_layers(rows, next.iteration)?
+            && let Some(results) = unless_wide(self.of_layers(rows, next.iteration))?
         {
-            return Ok(Some(results));
+            return next.emit(results).map(|()| true);
         }
-        let key = self.partition_by.evaluate_unless_wide(rows, next.iteration)?;
-        Piece::if_sorted(rows, &key).map(|piece| self.evaluate(&piece, next)).transpose()
+        let key = self.partition_by.evaluate_unless_wide(rows, next.iteration);
+        let Some(piece) = unless_wide(key.map(|key| Piece::if_sorted(rows, &key)))? else { return Ok(false) };
+        if let Some(quantiles) = &self.quantiles
+            && quantiles.give(std::slice::from_ref(rows), &piece.ids, piece.partitions, next)?
+        {
+            return Ok(true);
+        }
+        let results = unless_wide(self.evaluate(&piece, next).map(Some))?;
+        results.map_or(Ok(false), |results| next.emit(results).map(|()| true))
     }
 
     /// The rows of `piece`, with the results beside them.
@@ -269,10 +281,10 @@ impl Operation for Window {
 
     fn punctuate(&mut self, next: &mut Downstream) -> Result<bool> {
         if let Some(first) = &self.first
-            && let Some(results) = unless_wide(self.spec.of_whole_partitions(first, next))?
+            && self.spec.give_whole_partitions(first, next)?
         {
             self.first = None;
-            return next.emit(results).map(|()| true);
+            return Ok(true);
         }
         self.hold(None, next.iteration)?;
         let is_due = self.spec.is_streaming && (self.rows.is_worth_a_piece() || self.spilled.is_some());
@@ -285,6 +297,12 @@ impl Operation for Window {
         }
         self.hold(None, next.iteration)?;
         let rows = std::mem::replace(&mut self.rows, self.spec.hold());
+        if let Some(quantiles) = self.spec.quantiles.as_ref().filter(|_| !rows.is_empty())
+            && let (batches, ids, partitions) = rows.numbered()
+            && quantiles.give(&batches, &ids, partitions, next)?
+        {
+            return Ok(());
+        }
         rows.into_pieces(|piece| self.spec.give(piece, next))
     }
 }

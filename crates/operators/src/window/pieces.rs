@@ -72,7 +72,14 @@ impl Held {
 
     /// The rows as they came.
     pub fn into_batches(self) -> impl Iterator<Item = Batch> {
-        self.batches.into_iter().map(|batch| batch.project(&Vec::from_iter(0..batch.columns().len() - 1)))
+        self.batches.into_iter().map(|batch| without_ids(&batch))
+    }
+
+    /// The same; the partition of each row, one batch after the other; and how many there are.
+    pub fn numbered(&self) -> (Vec<Batch>, Vec<Id>, usize) {
+        let mut ids = Vec::with_capacity(self.rows);
+        self.batches.iter().for_each(|batch| ids.extend(ids_of(batch).to_buffer::<i32>().iter().map(|&id| id as Id)));
+        (self.batches.iter().map(without_ids).collect(), ids, self.partitions.len())
     }
 
     /// Gives every row to `take`, once.
@@ -133,6 +140,10 @@ impl Piece {
             values.evaluate(rows, iteration)
         }
     }
+}
+
+fn without_ids(batch: &Batch) -> Batch {
+    batch.project(&Vec::from_iter(0..batch.columns().len() - 1))
 }
 
 fn ids_of(batch: &Batch) -> &Ints {

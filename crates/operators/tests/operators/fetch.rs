@@ -34,7 +34,8 @@ pub fn rows(random: &mut StdRng, kernels: Kernels, left: &Table, right: &Table, 
     let operator = Operator::Fetch(0, join.clone(), partitioning);
     let chain = Chain { types: [left.types.clone(), added].concat(), ..Chain::new(vec![operator]) };
     let (role, scope, placement, schema) = (Role::Rows, Scope::Once, Placement::Scattered, schema(&right.types));
-    let tables = vec![baton_plan::Table { role, scope, placement, schema, fingerprint: 0, by_split: None }];
+    let tables =
+        vec![baton_plan::Table { role, scope, placement, schema, fingerprint: 0, by_split: None, has_repeats: false }];
     let program = Program::with_kernels(Arc::new(baton_plan::Plan { tables, ..chain.plan() }), kernels);
 
     let iteration = chain.iteration();

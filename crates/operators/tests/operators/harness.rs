@@ -98,6 +98,7 @@ impl Chain {
             schema: part.schema().clone(),
             fingerprint: 0,
             by_split: None,
+            has_repeats: false,
         };
         Plan {
             graph,

@@ -78,6 +78,7 @@ fn programs(chain: &Chain) -> [Arc<Program>; 2] {
         schema: schema(&vec![Int64; width]),
         fingerprint: 0,
         by_split: None,
+        has_repeats: false,
     };
     plan.tables = vec![table(Scope::Once, 3), table(Scope::EachVersion, 2)];
     (plan.stages[0].source, Arc::make_mut(&mut plan.graph).iterations) = (Source::Table(0), 99);

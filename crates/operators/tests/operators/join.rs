@@ -109,6 +109,16 @@ fn many_rows_with_few_keys() {
 }
 
 #[test]
+fn long_runs_of_keys_with_a_few_matches_each() {
+    for_seeds(100, |random| {
+        let right = Table::of_ints([[0, 1], [0, 4], [0, 2], [1, 3], [3, 0], [3, 0]]);
+        let mut left = Table::of_ints((0..3000).map(|at| [at / 700, at % 5]));
+        left.rows[2800..].iter_mut().for_each(|row| row[0] = null(&DataType::Int64));
+        check(random, &left, &right);
+    });
+}
+
+#[test]
 fn consecutive_keys() {
     for_seeds(500, |random| {
         let first = *[0, 1, -20, 1000, i64::MIN + 1, i64::MAX - 41].choose(random).unwrap();

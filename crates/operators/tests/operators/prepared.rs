@@ -24,6 +24,7 @@ fn with_prepared_table(mut plan: Plan, types: &[DataType]) -> Plan {
         schema: schema(types),
         fingerprint: 0,
         by_split: None,
+        has_repeats: false,
     });
     plan
 }

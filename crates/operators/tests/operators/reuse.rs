@@ -42,6 +42,7 @@ impl Stages {
             schema: schema(types),
             fingerprint: 0,
             by_split: None,
+            has_repeats: false,
         };
         plan.tables = vec![table(Scope::Once), table(right_scope)];
         (plan.stages[0].source, plan.stages[0].placement) = (Source::Table(0), Placement::Sharded);

@@ -25,8 +25,15 @@ fn settled() -> (Skipper, Chain, [Arc<Part>; 1]) {
     let mut chain = Chain { types: vec![Int64], ..Chain::new(vec![Operator::Join(1, join)]) };
     let mut plan = chain.plan();
     let placement = Placement::Replicated;
-    let table =
-        |scope| Table { role: Role::Rows, scope, placement, schema: schema(&[Int64]), fingerprint: 0, by_split: None };
+    let table = |scope| Table {
+        role: Role::Rows,
+        scope,
+        placement,
+        schema: schema(&[Int64]),
+        fingerprint: 0,
+        by_split: None,
+        has_repeats: false,
+    };
     plan.tables = vec![table(Scope::Once), table(Scope::EachVersion)];
     (plan.stages[0].source, plan.stages[0].skips_settled_rows) = (Source::Table(0), true);
     Arc::make_mut(&mut plan.graph).iterations = 100;

@@ -55,7 +55,7 @@ pub(super) struct Owner {
 impl Draft {
     /// Adds an empty table.
     pub fn add_table(&mut self, role: Role, scope: Scope, placement: Placement, schema: SchemaRef) -> TableId {
-        self.tables.push(Table { role, scope, placement, schema, fingerprint: 0, by_split: None });
+        self.tables.push(Table { role, scope, placement, schema, fingerprint: 0, by_split: None, has_repeats: false });
         self.tables.len() - 1
     }
 

@@ -1,8 +1,8 @@
 //! A join: one side becomes a table, and the other side's stage looks its rows up there.
 
 use baton_plan::{
-    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId, fields_of,
-    schema_of,
+    Aggregation, Expr, Join, JoinKind, NodeId, Operator, Placement, Relation, Role, Scope, Source, TableId, columns_of,
+    fields_of, schema_of,
 };
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     flow::{Flow, Stored},
     row_counters::Spot,
 };
-use crate::layout::Move;
+use crate::{layout::Move, rewrite::descent::descend};
 
 impl Cutter<'_> {
     /// Adds the join to the stage of its probing side.
@@ -32,8 +32,32 @@ impl Cutter<'_> {
             let question = Question { probe_keys, lookup_keys, sharded_by, nulls_match: join.nulls_match };
             stored = self.ask(node, lookup_side, &probe, &stored, question);
         }
+        let keys = join.keys.iter().map(|(left, right)| if is_flipped { left } else { right }).cloned().collect();
+        let has_repeats = self.has_repeats(self.graph.nodes[node].relation.inputs()[lookup_side], keys);
+        self.draft.tables[stored.table].has_repeats |= has_repeats;
         let probe = self.free_to_wait(node, probe_side, probe, stored.table);
         self.look_up(node, join, probe, stored)
+    }
+
+    /// Whether `node` seems to have several rows for each value of `keys`. The `start` of a state table shows that of it.
+    fn has_repeats(&self, mut node: NodeId, mut keys: Vec<Expr>) -> bool {
+        const MOST_STEPS: usize = 16;
+        let repeats = |node: NodeId, keys: &[Expr]| {
+            self.facts.estimates[node].rows >= 2.0 * self.facts.estimates[node].groups(keys)
+        };
+        let is_expected = repeats(node, &keys);
+        for _ in 0..MOST_STEPS {
+            match self.graph.nodes[node].relation {
+                Relation::State(state) => return is_expected || repeats(self.graph.state[state].start, &keys),
+                // An `ASOF` join has one.
+                Relation::Window(input, _) if columns_of(&keys).last() < Some(&self.graph.width(input)) => node = input,
+                _ => {
+                    let Some(descent) = descend(self.graph, node, &keys, |_| false) else { break };
+                    (node, keys) = (descent.input, descent.exprs);
+                }
+            }
+        }
+        is_expected
     }
 
     /// Adds the operator, and finds the node's columns among those that it gives.
