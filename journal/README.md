@@ -226,4 +226,5 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
 - [five-more-workflows](five-more-workflows.md): All five beat DuckDB and none had gained; short partitions, unions and fixed expressions were mended.
+- [a-third-five](a-third-five.md): Again no gain on unseen loops; bands by key, quantiles by selection and sums of far-apart terms were mended.
 - [whole-runs](whole-runs.md): Vector programs and tables in place take unseen loops to 0.81 of b5b3acb8's processor time, for an aim of 0.45.
