@@ -453,7 +453,7 @@ impl Executor {
         work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, Fault> {
         if bytes < QUICK_BYTES {
-            return self.meter.time(version, None, || self.account.payer().charge(|| allowance::contain(work)));
+            return self.meter.time(version, || self.account.payer().charge(|| allowance::contain(work)));
         }
         self.compute(version, None, work).await
     }
@@ -489,7 +489,9 @@ impl Executor {
         let job = move || {
             drop(waiting);
             let _permit = permit;
-            (meter.time(version, stage, work), runtime.job_time())
+            let (result, on_a_thread) = (work(), runtime.job_time());
+            meter.add_job(version, stage, on_a_thread);
+            (result, on_a_thread)
         };
         let turn = Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) };
         let (result, on_a_thread) = self.host.compute(turn, job).await;

@@ -118,16 +118,20 @@ impl Meters {
 }
 
 impl Meter {
-    /// Does a compute thread's job, and counts its time.
-    pub fn time<T>(&self, version: Version, stage: Option<StageId>, job: impl FnOnce() -> T) -> T {
+    /// Does a little work on the spot, and counts its time.
+    pub fn time<T>(&self, version: Version, work: impl FnOnce() -> T) -> T {
         let began = Instant::now();
-        let result = job();
-        let busy_s = began.elapsed().as_secs_f64();
-        let mut counts = self.counts.lock();
+        let result = work();
+        self.add_job(version, None, began.elapsed());
+        result
+    }
+
+    /// A job has had a thread for so long. While it gave way to others it had none.
+    pub fn add_job(&self, version: Version, stage: Option<StageId>, on_a_thread: Duration) {
+        let (mut counts, busy_s) = (self.counts.lock(), on_a_thread.as_secs_f64());
         counts.totals(version).busy_s += busy_s;
         counts.worker.timeline.add_job(version, busy_s);
         stage.into_iter().for_each(|stage| counts.reading.stages[stage].busy_s += busy_s);
-        result
     }
 
     /// Does a version's work on a stage or a table, and counts the version as begun and then as finished.
