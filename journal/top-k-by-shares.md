@@ -30,7 +30,8 @@ So a lane sends 14 rows of a region in place of 110, and marks the last. All tha
 Nothing is assumed of the data or of other lanes, so a death or a move changes no answer.
 
 **How large a share?** By chance a worker has 0.3 of a region's 110. Four standard deviations and four rows more are 7, and that is what we built first. But the fleet's record has 5,114 providers among the 7,040 rows, each on about two workers.
-By a rough model the largest may have 1 to 2.5 of each region's first 50, which would overrun 7 in some region. So the spare is a tenth of the candidates. That model has not been checked against a fleet.
+So we ranked 200 generated days of 5 million claims together, by the first rules. One day had up to 5 of a region's first 50. In five stretches of 40 days one had up to 7, 8, 9, 13 and 16, and such a day lies on about three workers, whose shares are 16.
+So the spare is a tenth of the candidates. No fleet has yet shown whether that is enough.
 
 **A miss.** A worker on which the second copy of the join has had rows sends all 110 from then on, as before. So rows that crowd on a few workers cost up to eleven versions with the whole join, once.
 Replanning disregards such counts in an epoch's first 15 versions, or it would give up the pushdown for good. Shares are used only from 16 iterations on, and if they are at most a quarter of the candidates: from 18 workers on, for a queue of 50.
@@ -64,6 +65,10 @@ Relays have an eighth of the rows to thin, which this does not show.
 | 96 million | 26.4, 28.1 | **20.1, 17.2** | Pushdown is now the cheaper, with shares of 20. The loop sent 99 MiB, and not 1,393. |
 
 **Few workers** had another fault. The number of a worker's parts went by the rows of the idle copy of the join, so three workers cut 7,040 candidates into some thousand batches, for 14% of all their time. A reserve no longer counts.
+
+**Tests.** We broke the window in two ways: it ignored earlier marks, or did not count a marked partition as cut. The existing case passed both times, as the forced plans had turned that window into range buckets. `test_lane_shares.py` fails for each.
+
+**"Setting up" was partly waiting.** On a crowded fleet it was 65% of one run's busy time. A job that gave way to another run was counted as busy meanwhile, and no operator was charged. It no longer is, so the 3.9 ms above may be too much.
 
 ## What stands in the way
 
