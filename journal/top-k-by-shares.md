@@ -64,7 +64,11 @@ Relays have an eighth of the rows to thin, which this does not show.
 | 48 million | 19.9, 20.8 | 19.0, 21.7 | the same |
 | 96 million | 26.4, 28.1 | **20.1, 17.2** | Pushdown is now the cheaper, with shares of 20. The loop sent 99 MiB, and not 1,393. |
 
-**Few workers** had another fault. The number of a worker's parts went by the rows of the idle copy of the join, so three workers cut 7,040 candidates into some thousand batches, for 14% of all their time. A reserve no longer counts.
+**Few workers** had another fault. The number of a worker's parts went by the rows of the idle copy of the join, so three workers cut 7,040 candidates into some thousand batches, for 14% of all their time. A reserve no longer counts. What that gains was not timed by itself.
+
+**Crowded rows.** Ordered by `claim_id`, the first rows of all regions lie on one worker. The 96 million claims then gave the right digest, and the run was replanned to the whole join after version 15.
+
+**Small runs.** Nine workflows with rankings or rules, on 3 million claims and two workers, took from 0.90 to 1.04 of their earlier processor time, in two turns, with the same digests.
 
 **Tests.** We broke the window in two ways: it ignored earlier marks, or did not count a marked partition as cut. The existing case passed both times, as the forced plans had turned that window into range buckets. `test_lane_shares.py` fails for each.
 
