@@ -49,6 +49,8 @@ def gateway(server):
 def catalog(server, gateway):
     catalog = RestCatalog("lake", uri=gateway.address, token=SECRET, **store_options(server.environment))
     catalog.create_namespace("fraud")
+    # SeaweedFS can remove a namespace whose last table is dropped.
+    catalog.create_table("fraud.lasting", pa.schema([("id", pa.int64())]))
     return catalog
 
 
