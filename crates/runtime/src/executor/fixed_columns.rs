@@ -110,10 +110,10 @@ impl SentColumns {
         (positions, lineage): &(Vec<usize>, Lineage),
         encode: impl Fn(&Batch) -> Bytes,
     ) -> Option<Bytes> {
-        // A channel keeps its order. But in a grid one version may go through a relay and the next one directly.
+        // A channel keeps its order. But on an edge with relays, one version may go through one and the next directly.
         let version = opened.version;
-        let arrived_through =
-            if opened.executor.has_grid() { opened.work.complete_through } else { version.saturating_sub(1) };
+        let is_relayed = opened.executor.relayed[edge].is_some();
+        let arrived_through = if is_relayed { opened.work.complete_through } else { version.saturating_sub(1) };
         let (digest, fixed) = (lineage.digest(), Batch::new(lineage.bases().to_vec(), lineage.base_rows()));
         let (name, fixed_bytes) = ((edge, receivers[0], digest), fixed.bytes() + ENTRY_BYTES);
         let (executor, is_near) = (&opened.executor, opened.executor.plan.edges[edge].route.is_within_machine());

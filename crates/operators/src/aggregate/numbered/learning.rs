@@ -147,7 +147,7 @@ impl Learning {
             rows.into_iter().try_for_each(|rows| totals.add(rows, next.iteration))?;
         }
         drop(reservations);
-        let reservation = self.entries.reserve(numbering.bytes(spec.group_bytes));
+        let reservation = self.entries.reserve(numbering.bytes(spec.fixed_bytes));
         self.has_given_up |= reservation.is_none();
         if self.has_given_up {
             (self.numberings, self.reservations) = Default::default();

@@ -18,6 +18,8 @@ pub(crate) struct NumberedSpec {
     pub(super) varying: Calls,
     /// About what the states of one group take.
     pub(super) group_bytes: usize,
+    /// The same for the fixed calls alone, whose results outlast a version.
+    pub(super) fixed_bytes: usize,
     /// How its groups will be sent, in terms of its keys.
     pub(super) routing: Option<Routing>,
 }
@@ -35,15 +37,17 @@ pub(super) struct Calls {
 impl NumberedSpec {
     pub fn new(plain: Arc<AggregateSpec>, pipe: &Pipe, plan: &Plan) -> Self {
         let (keys, calls) = (&plain.aggregation.keys, 0..plain.aggregation.calls.len());
-        let (fixed, varying) = calls.partition(|call| pipe.reuse.fixed_calls.contains(call));
+        let (fixed, varying): (Vec<_>, _) = calls.partition(|call| pipe.reuse.fixed_calls.contains(call));
+        let bytes = Vec::from_iter(plain.calls(1).iter().map(Call::held_bytes));
         Self {
             key: match plain.phase {
                 Phase::PartialMerge | Phase::Merge => Computed::columns((0..keys.len()).collect()),
                 Phase::Whole | Phase::Partial => Computed::new(keys, plain.kernels),
             },
+            group_bytes: bytes.iter().sum(),
+            fixed_bytes: fixed.iter().map(|&call| bytes[call]).sum(),
             fixed: Calls::new(&plain, fixed),
             varying: Calls::new(&plain, varying),
-            group_bytes: plain.calls(1).iter().map(Call::held_bytes).sum(),
             routing: Routing::ahead(plan, &pipe.readers, &Vec::from_iter((0..keys.len()).map(Some))),
             plain,
         }
