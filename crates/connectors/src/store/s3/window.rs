@@ -6,6 +6,7 @@
 //! What is on request beyond the store's delay times the rate of decoding only stands in the network's queues, and every
 //! message of a short run waits behind it. So while runs share a worker, a bulk reader gets no more than that.
 //! Even one request from each worker can saturate the machines, so a very large reader also rests while answers come late.
+//! They may be late for other reasons, so it never rests for longer than it waits for an answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -106,7 +107,7 @@ impl State {
     fn rest(&self, reader: u64) -> Duration {
         let is_large = self.readers.get(&reader).is_some_and(|(asked_bytes, _)| *asked_bytes >= BULK_BYTES);
         let lateness = self.recent_delay.saturating_sub(USUAL_SPREAD * self.least_delay.unwrap_or_default());
-        if is_large { (USUAL_SPREAD * lateness).min(LONGEST_REST) } else { Duration::ZERO }
+        if is_large { (USUAL_SPREAD * lateness).min(self.recent_delay).min(LONGEST_REST) } else { Duration::ZERO }
     }
 
     /// Moves the request from the queue into the window, if it is its turn and there is room.
@@ -199,17 +200,16 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_very_large_reader_rests_only_while_answers_come_late() {
+    async fn a_very_large_reader_rests_only_while_answers_come_late_and_for_half_of_the_time_at_most() {
         let window = Window::default();
-        for (delay_ms, rest) in [(10, Duration::ZERO), (35, Duration::ZERO), (200, LONGEST_REST), (10, Duration::ZERO)]
-        {
+        for (delay_ms, rest_ms) in [(10, 0), (35, 0), (70, 69), (200, 100), (10, 0)] {
             for _ in 0..30 {
                 let permit = window.admit(1, BULK_BYTES).await;
                 tokio::time::advance(Duration::from_millis(delay_ms)).await;
                 permit.note_answer();
             }
             drop(window.admit(2, BULK_BYTES / 8).await);
-            assert_eq!([1, 2].map(|reader| window.state.borrow().rest(reader)), [rest, Duration::ZERO]);
+            assert_eq!([1, 2].map(|reader| window.state.borrow().rest(reader).as_millis()), [rest_ms, 0]);
         }
     }
 
