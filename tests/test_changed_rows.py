@@ -74,12 +74,11 @@ def test_a_loop_that_stands_still_sends_no_values(clusters, claims, tmp_path):
 def test_the_death_of_a_worker_that_keeps_totals_changes_no_answer(clusters, tmp_path):
     workflow = tmp_path / "peeling.yaml"
     text = (ROOT / "bench/workflows/peeling.yaml").read_text()
-    workflow.write_text(text.replace("iterations: 40", "iterations: 300, in_flight: 2"))
+    workflow.write_text(text.replace("iterations: 40", "iterations: 1500, in_flight: 2"))
     explained(clusters, "plain", workflow, CLAIMS, tmp_path)
     with Cluster(tmp_path / "cluster", 4, **GRID) as cluster:
         run = cluster.submit(workflow, CLAIMS)
-        cluster.wait_for_version(run, 20)
-        coordinator = cluster.status(run)["coordinator"]
+        coordinator = cluster.wait_for_version(run, 20)["coordinator"]
         os.kill(next(it["pid"] for it in cluster.nodes() if it["name"] == coordinator), signal.SIGKILL)
         cluster.wait_for_phase(run, "finished")
         cluster.command("results", run, "--out", tmp_path / "got")
