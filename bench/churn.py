@@ -12,6 +12,7 @@ Run it from the repository's root, on Linux. It takes five minutes, and 1.7 GiB 
 bench/churn.py
 bench/churn.py --workflows rings shuffle --scenarios death day --seed 2 --keep logs
 bench/churn.py --machines 8 --scenarios upgrade --iterations 100 --unscaled --mbit 800
+bench/churn.py --workflows rings --scenarios busy busy-day --claims 400000000 --memory 2GiB --unscaled --patience 12
 """
 
 import argparse
@@ -24,6 +25,7 @@ import re
 import select
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -41,8 +43,7 @@ BATON = os.environ.get("BATON", "target/release/baton")
 CORES = sorted(os.sched_getaffinity(0))
 ALONE_S, DEATH_EVERY_S, RESTART_EVERY_S, WANDER_EVERY_S, FLAP_EVERY_S = 45, 60, 8, 10, 10
 STARVED_SLICE_S = 0.02
-# Faults end after so many times the calm run's length. The run then finishes, so that its digest can be checked.
-PATIENCE = 3
+ANALYSTS, SMALL_CLAIMS = 3, 3_000_000
 # Millions of claims for each core, and iterations. A core also has 3 GiB, as on the day.
 SIZES = {"calibrate": (25, 80), "logistic": (25, 30), "rings": (12, 40), "shuffle": (3, 15)}
 SHUFFLE = """
@@ -88,6 +89,9 @@ class Machine:
         for handle in list(self.handles):
             with contextlib.suppress(OSError):
                 signal.pidfd_send_signal(handle, number)
+
+    def has_exited(self) -> bool:
+        return len(select.select(self.handles, [], [], 0)[0]) == len(self.handles)
 
     def kill(self) -> None:
         self.signal(signal.SIGKILL)
@@ -169,6 +173,7 @@ class Faults:
         self.machines, self.calm, self.log, self.over = machines, calm, log, threading.Event()
         self.victims = random.Random(options.seed).sample(machines, len(machines))
         self.is_unscaled = options.unscaled
+        self.small_seconds: list[float] = []
 
     def end_after(self, seconds: float) -> None:
         self.over.wait(seconds)
@@ -242,6 +247,36 @@ class Faults:
                 self.over.wait(self.scaled(1))
                 machine.in_fault.release()
 
+    def restarts(self) -> None:
+        """An upgrade as in the manual: a machine gets SIGTERM, and starts again once it has exited."""
+        self.over.wait(self.calm["first"])
+        for machine in itertools.takewhile(lambda _: not self.over.is_set(), itertools.cycle(self.machines)):
+            if machine.in_fault.acquire(blocking=False):
+                self.note("stops", machine)
+                machine.signal(signal.SIGTERM)
+                while not (machine.has_exited() or self.over.wait(0.1)):
+                    pass
+                self.note("restarts", machine)
+                machine.kill()
+                machine.start()
+                self.over.wait(self.scaled(3))
+                machine.in_fault.release()
+
+    def small_runs(self) -> None:
+        """Each analyst submits one after another, without a pause."""
+
+        def analyse(analyst: int) -> None:
+            data = f"synthetic:claims={SMALL_CLAIMS},seed={analyst}"
+            while not self.over.is_set():
+                words = ["--data", data, "--workers", 2, "--cluster", sound_addresses(self.machines)]
+                began = time.monotonic()
+                with tempfile.TemporaryDirectory() as folder:
+                    baton("run", "examples/logistic.yaml", *words, "--out", f"{folder}/out")
+                self.small_seconds.append(time.monotonic() - began)
+
+        with ThreadPoolExecutor(ANALYSTS) as pool:
+            list(pool.map(analyse, range(ANALYSTS)))
+
 
 SCENARIOS: dict[str, list[Callable[[Faults], None]]] = {
     "early-death": [Faults.early_death],
@@ -252,17 +287,22 @@ SCENARIOS: dict[str, list[Callable[[Faults], None]]] = {
     "wandering": [Faults.wandering],
     "upgrade": [Faults.upgrade],
     "day": [Faults.upgrade, Faults.deaths, Faults.starved],
+    "busy": [Faults.small_runs],
+    "busy-day": [Faults.small_runs, Faults.restarts, Faults.deaths],
 }
+
+
+def sound_addresses(machines: list[Machine]) -> str:
+    return ",".join(node["address"] for it in machines if not it.in_fault.locked() for node in it.nodes)
 
 
 def follow(machines: list[Machine]) -> tuple[Json, dict[int, float]]:
     """Gives the last status, and when each version was seen saved. A follower asks ever less, so each gets 2 s."""
     saves: dict[int, float] = {}
     status: Json = {}
-    due = time.time() + 300
+    due = time.time() + 900
     while not status.get("ended_at_ms") and time.time() < due:
-        sound = ",".join(node["address"] for it in machines if not it.in_fault.locked() for node in it.nodes)
-        command = [BATON, "status", "wide", "--follow", "--json", "--cluster", sound]
+        command = [BATON, "status", "wide", "--follow", "--json", "--cluster", sound_addresses(machines)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as follower:
             (timer := threading.Timer(2, follower.kill)).start()
             for status in map(json.loads, follower.stdout or ()):
@@ -298,7 +338,7 @@ def play(folder: Path, workflow: str, scenario: str, calm: Json, options: Option
             *at,
         )
         began, faults = time.time(), Faults(machines, calm, options, log)
-        patience = PATIENCE * calm["seconds"] if calm else 3600
+        patience = options.patience * calm["seconds"] if calm else 3600
         try:
             playing = [pool.submit(fault, faults) for fault in SCENARIOS.get(scenario, [])]
             pool.submit(faults.end_after, patience)
@@ -317,6 +357,7 @@ def play(folder: Path, workflow: str, scenario: str, calm: Json, options: Option
             "gap": max((later - earlier for earlier, later in itertools.pairwise(times)), default=0),
             "epochs": status["epoch"],
             "saved": f"{max(in_time, default=0)}/{max(saves)}",
+            "small": sorted(faults.small_seconds),
             "digest": baton("digest", folder / "out"),
         }
 
@@ -334,12 +375,18 @@ def main() -> None:
     parser.add_argument("--iterations", type=int, help="by default it goes by the workflow")
     parser.add_argument("--unscaled", action="store_true", help="the faults keep the day's times")
     parser.add_argument("--mbit", type=int, help="the rate at which a machine answers calls, as for copies of its rows")
+    parser.add_argument(
+        "--patience",
+        type=int,
+        default=3,
+        help="faults end after so many times the calm run's length. The run then finishes, for its digest",
+    )
     parser.add_argument("--keep", type=Path, help="a folder for each scenario's logs")
     options = parser.parse_args()
     own_network(options)
     os.environ.setdefault("BATON_CACHE_DISK", "0")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    print(f"{'':22}seconds  ratio  first save  longest gap  epochs  saved by {PATIENCE}x    digest")
+    print(f"{'':22}seconds  ratio  first save  longest gap  epochs  saved by {options.patience}x    digest")
     wrong = False
     for workflow in options.workflows:
         calm: Json = {}
@@ -351,7 +398,10 @@ def main() -> None:
             calm = calm or run
             ratio, is_same = run["seconds"] / calm["seconds"], run["digest"] == calm["digest"]
             wrong |= not is_same
-            shown, verdict = f">{PATIENCE}" if ratio > PATIENCE else f"{ratio:.2f}", "same" if is_same else "WRONG"
+            shown = f">{options.patience}" if ratio > options.patience else f"{ratio:.2f}"
+            verdict = "same" if is_same else "WRONG"
+            if small := run["small"]:
+                verdict += f"    {len(small)} small runs: {statistics.median(small):.1f} s, at most {small[-1]:.1f}"
             figures = "{seconds:7.1f}{0:>7}{first:12.1f}{gap:13.1f}{epochs:>8}{saved:>13}".format(shown, **run)
             print(f"{workflow:10}{scenario:12}{figures}    {verdict}", flush=True)
     sys.exit(wrong)

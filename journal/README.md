@@ -148,6 +148,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [a-crowded-fleet](a-crowded-fleet.md): Under load runs get lean placements, and small runs the fast and idle machines.
 - [changed-rows](changed-rows.md): A lane keeps its totals with the tables that gave them, and runs only the rows whose matches differ; frames carry differences.
 - [fixed-costs](fixed-costs.md): A tiny run waits for the catalog and for planning, and a small iteration has a flat profile. Both miss their aims.
+- [giants-under-churn](giants-under-churn.md): A third of each worker, leavers that stay until they are relieved, and waves after a failure; why `rings` began slower.
 - [small-beside-giants](small-beside-giants.md): One machine for a brief run; memory that short runs never wait for; a bound on clients' searches.
 - [one-queue](one-queue.md): The least backlog goes first, and runs wait only for memory. This replaces slots and lean placements.
 - [a-rush-of-tiny-runs](a-rush-of-tiny-runs.md): Calls of the catalog share requests, so throughput no longer falls under overload. It is still far from its aim.

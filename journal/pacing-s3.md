@@ -38,4 +38,4 @@ It is held to that only for a minute after two runs have met on its worker, so t
 A window that follows the measured delay, as LEDBAT's does, would take a store's usual spread for congestion.
 
 On 400 workers the round trip was still about 10 ms during a giant's load, and the machines were saturated. So a reader of over 128 MiB now also rests, for up to 0.1 s a request,
-while answers take over four times the least delay. Neither rule has been timed by itself.
+while answers take over four times the least delay. Neither rule has been timed by itself. The rest [was later bounded](giants-under-churn.md#the-changes).

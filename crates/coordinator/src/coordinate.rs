@@ -127,7 +127,8 @@ pub(crate) async fn coordinate(
         let mut width = Width::of(&service.fleet, &record, &submission);
         width.enough = width.enough.min(target.as_ref().map_or(usize::MAX, |it| it.workers.len()));
         let has_loop = placement.is_none() && record.saved.is_some() && record.fruitless_epochs() == 0;
-        let leavers = if has_loop && record.missing.is_none() { Leavers::Stay } else { Leavers::Go };
+        let keeps_rows = has_loop && record.missing.is_none() && !course.scans_again();
+        let leavers = if keeps_rows { Leavers::Stay } else { Leavers::Go };
         let gathered = worker_group::gather(service, names, width, &submission, &blocklist, leavers).await;
         let Ok(mut gathered) = gathered else {
             if accuser.is_some() {

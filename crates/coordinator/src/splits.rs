@@ -38,6 +38,8 @@ const TABLE_PART: f64 = 0.75;
 const MOST_HALVINGS: u32 = 3;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
+/// Once a failure has cost a run a shuffle that was too short for those, it has waves that are so many times smaller.
+const RECOVERY_WAVE_DIVISOR: u64 = 8;
 
 /// How an epoch that is not its run's first shares out the splits. A first one makes the shares even, for later runs too.
 #[derive(Clone, Copy)]
@@ -315,7 +317,7 @@ impl Scan<'_> {
         let targets = Vec::from_iter(self.wanted.iter().copied().filter(is_long));
         let wave_bytes = self.start.tuning.wave_bytes.unwrap_or(if sizing.is_loopback { u64::MAX } else { WAVE_BYTES });
         let bytes: u64 = splits.iter().map(|split| split.split.bytes()).sum();
-        let count = (bytes / (sizing.workers * sizing.threads) as u64 / wave_bytes.max(1)) as usize;
+        let count = wave_count(bytes / (sizing.workers * sizing.threads) as u64, wave_bytes, self.recovery.is_some());
         let (count, all) = (count.min(Waves::MOST).min(splits.len()), splits.len());
         if count < 2 || targets.is_empty() {
             return BTreeMap::new();
@@ -354,9 +356,23 @@ impl Holders {
     }
 }
 
+/// For so much input on each thread. If a first epoch has waves, all have the same ones.
+fn wave_count(bytes_each: u64, wave_bytes: u64, is_recovery: bool) -> usize {
+    let is_too_short = bytes_each / wave_bytes.max(1) < 2;
+    let wave_bytes = if is_recovery && is_too_short { wave_bytes / RECOVERY_WAVE_DIVISOR } else { wave_bytes };
+    (bytes_each / wave_bytes.max(1)) as usize
+}
+
 fn kept_splits<'a>(holdings: &'a Holdings, tables: &'a [TableId]) -> impl Iterator<Item = (TableId, &'a SplitKey)> {
     tables.iter().flat_map(|&table| {
         let splits = if let Some(Holding::Splits(splits)) = holdings.tables.get(&table) { &splits[..] } else { &[] };
         splits.iter().map(move |split| (table, split))
     })
+}
+
+#[test]
+fn a_shuffle_that_was_too_short_for_waves_has_them_after_a_failure() {
+    let counts = |mib: u64, wave_bytes| [false, true].map(|is_recovery| wave_count(mib << 20, wave_bytes, is_recovery));
+    assert_eq!([30, 130, 600].map(|mib| counts(mib, WAVE_BYTES)), [[0, 1], [0, 5], [3, 3]]);
+    assert_eq!(counts(600, u64::MAX), [0, 0]);
 }

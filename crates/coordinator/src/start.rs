@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use baton_protocol::{Fence, Rank, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback};
+use baton_protocol::{
+    Fence, Rank, admission::CHOOSY_FROM_WORKERS, checkpoint::Head, copies::Member, record::RunRecord, replans::Fallback,
+};
 use baton_runtime::{Body, CrashScope, Executor, Feedback, Holdings, Request, RetryableFailure, Start, fan_out};
 use baton_submission::Submission;
 use futures::{
@@ -70,6 +72,7 @@ pub(crate) fn describe(
         fence,
         is_standby: false,
         worker_group: worker_group.to_vec(),
+        is_fleet_wide: worker_group.len() >= CHOOSY_FROM_WORKERS.max(service.fleet.size() / 2 + 1),
         coordinator: own_rank(service, worker_group),
         definition: submission.definition.clone(),
         copies: submission.inputs.iter().map(|input| input.copy()).collect(),

@@ -55,7 +55,8 @@ impl Worker {
             let goes_on = |(epoch, is_over): (&Arc<Executor>, &bool)| {
                 !is_over && (!epoch.start.is_standby || !are_over.contains(&true))
             };
-            if epochs.iter().zip(&are_over).any(goes_on) || began.elapsed() >= USUAL_STAY {
+            let extra_stay = epochs.iter().map(|epoch| epoch.start.extra_stay()).max().unwrap_or_default();
+            if epochs.iter().zip(&are_over).any(goes_on) || began.elapsed() >= USUAL_STAY + extra_stay {
                 return;
             }
             sleep(ARRIVAL_TIME).await;

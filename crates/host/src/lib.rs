@@ -123,6 +123,8 @@ pub struct Turn {
     pub run: u64,
     /// On how many workers the run is. It is taken to use as much time on each of them as here.
     pub workers: u32,
+    /// Whether those are most of a large fleet. Shorter runs then always hold up one of them, and the others wait for that.
+    pub is_fleet_wide: bool,
     /// The work that is left of the run and of its analyst's shorter ones. The least goes first. A job without one is
     /// expected to be over in moments, and goes by the time that its analyst's such jobs have lately taken.
     pub backlog: Option<Duration>,
@@ -134,7 +136,7 @@ impl Turn {
     /// For a short job of this analyst's run that only this worker does.
     pub fn brief(analyst: &str, id: &str) -> Self {
         let number = |name: &str| baton_digest::Digest::of(name.as_bytes()).0 as u64;
-        Self { analyst: number(analyst), run: number(id), workers: 1, backlog: None, rank: 0 }
+        Self { analyst: number(analyst), run: number(id), workers: 1, is_fleet_wide: false, backlog: None, rank: 0 }
     }
 }
 

@@ -58,7 +58,8 @@ fn measure(credentials: Option<Arc<Credentials>>) {
         let count = async || peers.call(address, Traffic::Control, Bytes::new()).await.unwrap();
         latency("call", async || drop(count().await)).await;
         latency("compute", async || {
-            host.compute(Turn { analyst: 0, run: 0, workers: 1, backlog: None, rank: 0 }, || ()).await
+            host.compute(Turn { analyst: 0, run: 0, workers: 1, is_fleet_wide: false, backlog: None, rank: 0 }, || ())
+                .await
         })
         .await;
         let mut sent = 0;

@@ -19,7 +19,7 @@ mod standby;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use baton_protocol::{admission::Horizon, copies::Member, layout::Layout};
-use baton_runtime::{Executor, Holdings, RetryableFailure, SlowWorkers};
+use baton_runtime::{Executor, Holdings, RetryableFailure, SlowWorkers, fan_out};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,7 +33,7 @@ use self::{
 use crate::{
     keepers::Keepers,
     loop_end::LoopEnd,
-    start::Setting,
+    start::{self, Setting},
     worker_group::{self, Blocklist, Leavers, Width},
 };
 
@@ -72,6 +72,8 @@ struct Known {
     preparation: Duration,
     has_lacked_room: bool,
     has_had_leavers: bool,
+    /// Whether the last epoch has lost shards, for which all workers now scan again.
+    scans_again: bool,
     /// How long after its notice a leaver was last lost.
     short_notice: Option<Duration>,
 }
@@ -111,6 +113,11 @@ impl Course {
         known.first_shares.capacities(&executor.start)
     }
 
+    /// Whether the next epoch builds shards again. A leaver's then cost little more, where its standby would cost an epoch.
+    pub fn scans_again(&self) -> bool {
+        self.0.lock().scans_again
+    }
+
     /// One that a recovery has had to take back stays.
     fn block_slow_workers(&self, blocklist: &mut Blocklist, at_work: &[String]) {
         for (name, (since, absence)) in &self.0.lock().left_out {
@@ -133,6 +140,8 @@ impl Course {
             _ => None,
         };
         known.has_had_leavers |= leavers.peek(|leavers| !leavers.is_empty());
+        let [splits, shards] = executor.movable_bytes();
+        known.scans_again = shards > splits && matches!(cause, RetryableFailure::Lost { is_dead: true, .. });
         known.short_notice = notice.or(known.short_notice);
         if let Some((target, keepers)) = known.half_prepared.take().filter(|_| notice.is_some()) {
             (known.target, known.keepers) = (Some(target), Arc::new(keepers));
@@ -232,6 +241,10 @@ impl Steering<'_> {
             let mean = prepared_at.map(|at: Instant| at.elapsed().div_f64((complete + 2 - start.first) as f64));
             let guess = if complete < start.first { start.demand.work.iteration / threads } else { Duration::ZERO };
             let iteration = pace.stretch.as_ref().map(|stretch| stretch.iteration).or(mean.map(|mean| mean.max(guess)));
+            let iteration = match iteration {
+                Some(_) if complete < start.first && !self.are_all_prepared().await => None,
+                known => known,
+            };
             let candidate =
                 available.map(|it| self.candidate(&it, iteration.unwrap_or_default(), pace.stretch.as_ref()));
             if has_measured {
@@ -259,6 +272,7 @@ impl Steering<'_> {
                 age: began.elapsed(),
                 pace: iteration.map(|iteration| (iteration, left)),
                 notice: leavers.values().min().map(Instant::elapsed),
+                extra_stay: start.extra_stay(),
                 coordinator_leaves: !fleet.takes_work(),
                 short_notice,
                 offered_for: has_had_leavers.then(|| offered_since.map(|since| since.elapsed()).unwrap_or_default()),
@@ -285,12 +299,29 @@ impl Steering<'_> {
                 }
                 _ => None,
             };
+            if step == Step::StandBy {
+                self.use_extra_stay().await;
+            }
             if may_wait {
                 // The next coordinator needs most of this worker's time.
                 let is_hurried = step == Step::HandOver && record.fruitless_epochs() == 0;
                 _ = timeout(if is_hurried { PATIENCE } else { Duration::MAX }, self.loop_end.wind_down(lease)).await;
             }
             return;
+        }
+    }
+
+    /// Others may still be building lost shards, which a standby would then have all workers scan for a second time.
+    async fn are_all_prepared(&self) -> bool {
+        let (fleet, start) = (&self.setting.lease.service.fleet, &self.executor.start);
+        timeout(ASKING_GAP, fan_out::until_prepared(fleet, start, start::asked(start))).await == Ok(true)
+    }
+
+    /// In a rolling restart the next leaver follows at once, so a run whose first version is dear would do little else.
+    async fn use_extra_stay(&self) {
+        let Some(told_at) = self.loop_end.leavers.peek(|leavers| leavers.values().min().copied()) else { return };
+        while told_at.elapsed() < self.executor.start.extra_stay() && !self.executor.has_repaid_first_version() {
+            sleep(LOOK_GAP).await;
         }
     }
 
@@ -338,7 +369,7 @@ impl Steering<'_> {
         tracing::info!(run, workers, ?relieved, "shards move to a standby");
         let is_outdated = async {
             match situation.notice {
-                Some(notice) => sleep(STANDBY_TIME.saturating_sub(notice)).await,
+                Some(notice) => sleep((STANDBY_TIME + situation.extra_stay).saturating_sub(notice)).await,
                 None => self.loop_end.leavers.until(|leavers| !leavers.is_empty()).await,
             }
         };

@@ -17,7 +17,7 @@ const PERSISTENCE: f64 = 4.0;
 const SOON: Duration = Duration::from_secs(1);
 /// A leaver is kept for so long if its rows cannot be handed over. Most runs have ended by then.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);
-/// It stays for 25 s, so after this the versions under way must be saved, whatever a standby has got.
+/// It stays for 25 s and its extra stay, so after this and the latter the versions under way must be saved, whatever a standby has got.
 pub(super) const STANDBY_TIME: Duration = Duration::from_secs(20);
 /// A leaver does not wait for a third.
 const MOST_FAILED_STANDBYS: u32 = 2;
@@ -33,6 +33,8 @@ pub(super) struct Situation {
     pub pace: Option<(Duration, u64)>,
     /// How long ago the first worker has said that it stops or drains.
     pub notice: Option<Duration>,
+    /// See [`Start::extra_stay`](baton_runtime::Start::extra_stay).
+    pub extra_stay: Duration,
     pub coordinator_leaves: bool,
     /// If the last epoch has saved nothing, and a leaver was killed before it was relieved: how long after its notice.
     pub short_notice: Option<Duration>,
@@ -86,7 +88,7 @@ pub(super) fn decide(now: &Situation) -> Step {
         (Some(notice), _) if notice < PATIENCE && left < SOON.as_secs_f64() => Step::Stay,
         (Some(_), Some(it)) if it.may_stand_by && now.coordinator_leaves => Step::HandOver,
         (Some(notice), Some(it)) if it.may_stand_by => {
-            let is_in_time = notice < STANDBY_TIME && now.failed_standbys < MOST_FAILED_STANDBYS;
+            let is_in_time = notice < STANDBY_TIME + now.extra_stay && now.failed_standbys < MOST_FAILED_STANDBYS;
             if is_in_time { Step::StandBy } else { Step::Switch }
         }
         (Some(notice), _) if notice >= PATIENCE => Step::Switch,
@@ -122,6 +124,7 @@ mod tests {
         age: Duration::from_secs(9),
         pace: Some((SECOND, 100)),
         notice: None,
+        extra_stay: Duration::ZERO,
         coordinator_leaves: false,
         short_notice: None,
         offered_for: None,
@@ -141,6 +144,7 @@ mod tests {
         assert_eq!(decide(&Situation { coordinator_leaves: true, ..told }), HandOver);
         assert_eq!(decide(&Situation { failed_standbys: 2, ..told }), Switch);
         assert_eq!(decide(&Situation { notice: Some(STANDBY_TIME), ..told }), Switch);
+        assert_eq!(decide(&Situation { notice: Some(STANDBY_TIME), extra_stay: SECOND, ..told }), StandBy);
     }
 
     #[test]

@@ -81,6 +81,7 @@ pub(super) async fn prepare<'a>(
     let work = async {
         let (executor, holdings) = start::join_all(service, start.clone(), desk.clone()).await?;
         has_joined.store(true, Relaxed);
+        let start_time = began.elapsed();
         let (split_pool, keepers) = (&desk.split_pool, &rows.keepers(&start.worker_group, deal));
         let mut moving =
             Moving { setting, present, executor: &executor, split_pool, keepers, holdings, copied: 0, has_gaps: false };
@@ -112,7 +113,7 @@ pub(super) async fn prepare<'a>(
         let moving_time = began.elapsed();
         moving.rehearse(loop_end).await;
         let (run, copied, after) = (&start.run.id, moving.copied, began.elapsed());
-        tracing::info!(run, copied, has_read, ?moving_time, ?after, "the standby is ready");
+        tracing::info!(run, copied, has_read, ?start_time, ?moving_time, ?after, "the standby is ready");
         Ok(Keepers::in_epoch(&executor, &desk.split_pool))
     };
     let heartbeats = start::heartbeats(setting.lease, (&start.worker_group, fence), || has_joined.load(Relaxed));

@@ -281,7 +281,7 @@ mod tests {
             for rank in 0..4 {
                 let (barrier, done) = (barrier.clone(), done.clone());
                 pool.push(
-                    Turn { analyst: 1, run: 1, workers: 1, backlog: None, rank },
+                    Turn { analyst: 1, run: 1, workers: 1, is_fleet_wide: false, backlog: None, rank },
                     Box::new(move || done.send(barrier.wait()).unwrap()),
                 );
             }
@@ -293,7 +293,7 @@ mod tests {
     fn a_brief_job_does_not_wait_for_one_that_cannot_give_way() {
         let pool = Pool::start(1);
         let ((stop, stopped), (done, finished)) = (mpsc::channel(), mpsc::channel());
-        let turn = |analyst, backlog| Turn { analyst, run: 1, workers: 1, backlog, rank: 0 };
+        let turn = |analyst, backlog| Turn { analyst, run: 1, workers: 1, is_fleet_wide: false, backlog, rank: 0 };
         pool.push(turn(1, Some(Duration::from_secs(1))), Box::new(move || done.send(stopped.recv()).unwrap()));
         pool.push(turn(2, None), Box::new(move || stop.send(()).unwrap()));
         finished.recv().unwrap().unwrap();
@@ -303,7 +303,14 @@ mod tests {
     fn a_job_that_waits_leaves_its_thread_to_its_own_runs_next() {
         let pool = Pool::start(1);
         let ((answer, answered), (done, finished)) = (mpsc::channel(), mpsc::channel());
-        let turn = Turn { analyst: 1, run: 1, workers: 1, backlog: Some(Duration::from_secs(1)), rank: 0 };
+        let turn = Turn {
+            analyst: 1,
+            run: 1,
+            workers: 1,
+            is_fleet_wide: false,
+            backlog: Some(Duration::from_secs(1)),
+            rank: 0,
+        };
         pool.push(turn, Box::new(move || done.send(while_others_compute(|| answered.recv())).unwrap()));
         pool.push(turn, Box::new(move || answer.send(()).unwrap()));
         finished.recv().unwrap().unwrap();
@@ -319,9 +326,12 @@ mod tests {
             }
             done.send(()).unwrap();
         };
-        pool.push(Turn { analyst: 1, run: 1, workers: 1, backlog: None, rank: 0 }, Box::new(endless));
         pool.push(
-            Turn { analyst: 2, run: 2, workers: 1, backlog: None, rank: 0 },
+            Turn { analyst: 1, run: 1, workers: 1, is_fleet_wide: false, backlog: None, rank: 0 },
+            Box::new(endless),
+        );
+        pool.push(
+            Turn { analyst: 2, run: 2, workers: 1, is_fleet_wide: false, backlog: None, rank: 0 },
             Box::new(move || stop.send(()).unwrap()),
         );
         finished.recv().unwrap();

@@ -2,7 +2,8 @@
 //!
 //! All workers go by the same backlogs, so the first run goes as if it were alone, and the next fills its gaps. Two rules
 //! need no word from the scheduler. A run counts as no shorter than its recent use shows, whatever was estimated. And a
-//! part of the time is owed to all analysts equally, so that no run stands still.
+//! part of the time is owed to all analysts equally, so that no run stands still. The first fleet-wide run is owed more, as
+//! all its workers go at the pace of the one where it gets least.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,6 +17,8 @@ const LEFT_OF_USED: f64 = 0.5;
 const MOST_LEFT_BY_USE: f64 = 20.0;
 /// The part of the time that is shared equally. journal/one-queue.md compares it with others.
 const SHARED_PART: f64 = 0.2;
+/// The part that is owed to the fleet-wide run with the least backlog. See journal/giants-under-churn.md.
+const FLEET_WIDE_PART: f64 = 1.0 / 3.0;
 /// A run gets what it is owed in stretches of this length, in seconds of all the threads.
 const STRETCH: f64 = 0.005;
 /// What it has had beyond that is set against its later share, up to this much.
@@ -79,11 +82,14 @@ impl<Job> JobQueue<Job> {
     /// Settles the accounts up to `now`. All other calls are taken to be made at that moment.
     pub fn advance(&mut self, now: Duration) {
         let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
+        let fleet_wide = self.lines.iter().filter(|(_, line)| line.turn.is_fleet_wide);
+        let first_fleet_wide = fleet_wide.min_by_key(|(_, line)| line.turn.backlog).map(|(id, _)| *id);
         let mut lines = Vec::from_iter(&mut self.lines);
         let analysts = lines.chunk_by(|(a, _), (b, _)| a.0 == b.0).count();
         for own in lines.chunk_by_mut(|(a, _), (b, _)| a.0 == b.0) {
-            let share = SHARED_PART / (analysts * own.len()) as f64;
+            let equal_share = SHARED_PART / (analysts * own.len()) as f64;
             for (id, line) in own {
+                let share = if Some(**id) == first_fleet_wide { FLEET_WIDE_PART } else { equal_share };
                 let used = seconds * line.running as f64;
                 let account = self.accounts.entry((id.0, Some(**id))).or_default();
                 account.owed =
@@ -209,7 +215,14 @@ mod tests {
     }
 
     fn turn(analyst: u64, run: u64, backlog_seconds: u64) -> Turn {
-        Turn { analyst, run, workers: 1, backlog: Some(Duration::from_secs(backlog_seconds)), rank: 0 }
+        Turn {
+            analyst,
+            run,
+            workers: 1,
+            is_fleet_wide: false,
+            backlog: Some(Duration::from_secs(backlog_seconds)),
+            rank: 0,
+        }
     }
 
     #[test]
@@ -235,6 +248,14 @@ mod tests {
         let mut queue = JobQueue::new(1);
         (1..=4).for_each(|analyst| queue.push(Turn { workers: 400, ..turn(analyst, 1, 100 + 20 * analyst) }, 1));
         assert_eq!(run_for(20, &mut queue), [85, 5, 5, 5]);
+    }
+
+    #[test]
+    fn the_first_fleet_wide_run_has_a_third_however_many_are_shorter() {
+        let mut queue = JobQueue::new(1);
+        (1..=2).for_each(|analyst| queue.push(turn(analyst, 1, 10 * analyst), 1));
+        (3..=4).for_each(|analyst| queue.push(Turn { is_fleet_wide: true, ..turn(analyst, 1, 1000 * analyst) }, 1));
+        assert_eq!(run_for(20, &mut queue), [57, 5, 33, 5]);
     }
 
     #[test]

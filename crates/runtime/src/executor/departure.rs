@@ -13,12 +13,15 @@ use baton_protocol::record::RunRecord;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Executor;
-use crate::message::Body;
+use crate::message::{Body, Start};
 
 /// For an epoch that is not working towards a version.
 const LEAST_STAY: Duration = Duration::from_secs(8);
 /// How long a worker that stops or drains stays in an epoch. Kubernetes waits for 30 seconds.
 pub const USUAL_STAY: Duration = Duration::from_secs(25);
+/// A run that is dear to prepare gets so many times that time on top, up to a bound. systemd waits for 90 seconds.
+const PREPARATIONS_TO_STAY: u32 = 2;
+const MOST_EXTRA_STAY: Duration = Duration::from_secs(55);
 /// For a run whose iteration needs more. It may need any time, so only its 2nd, 4th, 8th... epoch in vain gets this.
 const LONG_STAY: Duration = Duration::from_secs(300);
 const LOOK_GAP: Duration = Duration::from_millis(500);
@@ -29,6 +32,15 @@ const CATALOG_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Departure {
     has_begun: AtomicBool,
     has_stayed: AtomicBool,
+}
+
+impl Start {
+    /// For how much longer than [`USUAL_STAY`] a leaver waits, if it has not been relieved. No rows can be handed over before
+    /// they are prepared, and a leaver that takes them away sets the run preparing again, until the next one leaves.
+    pub fn extra_stay(&self) -> Duration {
+        let threads = self.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
+        (self.demand.work.preparing / threads).saturating_mul(PREPARATIONS_TO_STAY).min(MOST_EXTRA_STAY)
+    }
 }
 
 impl Executor {
@@ -54,7 +66,8 @@ impl Executor {
     /// Returns once the epoch is over, or has been given enough time since the worker `began` to leave. Gives whether it is over.
     pub async fn stay(&self, began: Instant) -> bool {
         let stay = async {
-            sleep_until(began + LEAST_STAY).await;
+            // On a busy fleet, a long run often seems paused for a moment, or the catalog to be silent.
+            sleep_until(began + LEAST_STAY + self.start.extra_stay()).await;
             while let Ok(Ok(entry)) = timeout(CATALOG_TIMEOUT, self.executors.registry.get(&self.start.run.id)).await
                 && entry.record.is_some_and(|record| began.elapsed() < self.stay_for(&record))
             {
@@ -71,7 +84,7 @@ impl Executor {
         }
         match record.fruitless_epochs() {
             epochs @ 2.. if epochs.is_power_of_two() => LONG_STAY,
-            _ => USUAL_STAY,
+            _ => USUAL_STAY + self.start.extra_stay(),
         }
     }
 }

@@ -14,8 +14,11 @@ use crate::message::Effort;
 /// What a job is for.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
-    /// The work before the loop, or rows that change hands.
+    /// The work before the loop.
     Preparing,
+    /// Rows that change hands while someone waits for them. The job is brief, and interrupts the run's others: a copy has many
+    /// such jobs in a row, and one step of a first version may take seconds.
+    Moving,
     /// Rows that are given away or copied whenever the loop leaves a thread idle.
     Giving,
     /// Compiling a version's rules. That goes ahead of the run's other jobs.
@@ -46,7 +49,7 @@ impl BusyTime {
 
     pub fn add_job(&self, purpose: Purpose, on_a_thread: Duration) {
         match purpose {
-            Purpose::Preparing | Purpose::Giving | Purpose::Binding => {}
+            Purpose::Preparing | Purpose::Moving | Purpose::Giving | Purpose::Binding => {}
             Purpose::Iterating => self.state.lock().busy += on_a_thread / self.threads,
             Purpose::Settling => self.state.lock().settling += on_a_thread / self.threads,
         }
@@ -72,6 +75,12 @@ impl Executor {
     pub fn time_per_version(&self) -> Option<Duration> {
         let Effort { versions, busy, .. } = self.busy_time.state.lock().effort;
         (versions > 0).then(|| busy.div_f64(versions as f64))
+    }
+
+    /// Whether the epoch's later versions have had as much of this worker's time as its first, which learns what they use.
+    pub fn has_repaid_first_version(&self) -> bool {
+        let effort = self.effort();
+        effort.seconds_of(0).map_or(effort.versions > 0, |first| effort.busy.as_secs_f64() >= 2.0 * first)
     }
 
     /// Gives the run's later jobs and messages another rank among those of other runs.

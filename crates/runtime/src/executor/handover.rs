@@ -70,7 +70,8 @@ impl Executor {
             let (memory, keeping) = (self.memory.clone(), self.tables.keeping(table));
             let spill_buffer = move |bytes| Ok(memory.buffer(Batch::decode(bytes).map_err(Fault::garbled)?, keeping));
             let buffer_all = || batches.into_iter().map(spill_buffer).collect::<Result<Vec<_>, Fault>>();
-            spill_buffers.extend(self.compute(BEFORE_LOOP, None, buffer_all).await?);
+            let purpose = if donor.haste == Haste::Urgent { Purpose::Moving } else { Purpose::Preparing };
+            spill_buffers.extend(self.compute_for(purpose, BEFORE_LOOP, None, buffer_all).await?);
         }
     }
 
@@ -108,7 +109,7 @@ impl Executor {
             }
             Ok::<_, Fault>(batches)
         };
-        let purpose = if haste == Haste::Urgent { Purpose::Preparing } else { Purpose::Giving };
+        let purpose = if haste == Haste::Urgent { Purpose::Moving } else { Purpose::Giving };
         self.compute_for(purpose, BEFORE_LOOP, None, encode).await.ok()
     }
 

@@ -227,7 +227,9 @@ impl Executor {
         earlier.iter().for_each(|executor| executor.leave());
 
         let account = Account::open();
-        let planning = executors.plans.plan(start.turn(0), &account, &start.definition, start.sizing, &start.revision);
+        // These would wait for the longest step that any worker has begun in the run's loop, or for the busiest worker of a fleet.
+        let turn = if start.is_standby || start.is_fleet_wide { start.brief_turn() } else { start.turn(0) };
+        let planning = executors.plans.plan(turn, &account, &start.definition, start.sizing, &start.revision);
         let planning = hindrance::report_while_planning(fleet, &start, rank, loop_end.as_deref(), planning);
         let planned = succession::while_epoch_lasts(executors, &start, loop_end.is_some(), planning).await;
         let (program, plan) = planned.ok_or(NotJoined::Late)??;
@@ -493,7 +495,10 @@ impl Executor {
             meter.add_job(version, stage, on_a_thread);
             (result, on_a_thread)
         };
-        let turn = Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) };
+        let turn = match purpose {
+            Purpose::Moving => self.start.brief_turn(),
+            _ => Turn { backlog: Some(self.backlog()), ..self.start.turn(rank) },
+        };
         let (result, on_a_thread) = self.host.compute(turn, job).await;
         self.count_job(purpose, on_a_thread);
         result

@@ -236,6 +236,9 @@ pub struct Start {
     pub is_standby: bool,
     /// By rank.
     pub worker_group: Vec<Member>,
+    /// See [`Turn::is_fleet_wide`].
+    #[serde(default)]
+    pub is_fleet_wide: bool,
     /// Which of them is the coordinator.
     pub coordinator: Rank,
     /// The workflow and its inputs.
@@ -301,10 +304,16 @@ impl Start {
     pub fn turn(&self, rank: u64) -> Turn {
         Turn {
             workers: self.worker_group.len() as u32,
+            is_fleet_wide: self.is_fleet_wide,
             backlog: Some(self.backlog),
             rank,
-            ..Turn::brief(&self.demand.analyst, &self.run.id)
+            ..self.brief_turn()
         }
+    }
+
+    /// One for a short job, which interrupts the run's others.
+    pub(crate) fn brief_turn(&self) -> Turn {
+        Turn::brief(&self.demand.analyst, &self.run.id)
     }
 }
 
