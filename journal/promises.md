@@ -239,7 +239,7 @@ These are as the manual of a42355aa has them. *The record* is that of the first 
 | P130 | A command takes effect at most once, and only on the run that it first found, however often its answer is lost, or says that it cannot tell. `--uid`, and over HTTP `?orders=`, `?uid=` and `?command=`, give the same. | guarantees, Orders | held | | No breach in the record. |
 | P131 | `delete --ended-before` deletes only ended runs of that age, and only the caller's unless the caller is an admin. | commands | held | | At ab9d6347: 29 `--ended-before` under faults took all old runs and no young one. Owners were not checked. |
 | P132 | An unfinished run of fc3fce1 whose SQL has changed its meaning is paused and says which, and its saved versions stay readable. Stored runs read their CSV files as before. | CHANGELOG, SQL that has changed | held | | Aimed at. |
-| P133 | On SIGTERM a worker takes no new work, and ends once its runs have, or after 8 s, or 25 s for a wide run. Any node may be killed at any moment. | operations, first paragraph; CHANGELOG | held | | No breach in the record. |
+| P133 | On SIGTERM a worker takes no new work, and ends once its runs have, or after 8 s, or 25 s for a wide run, and up to 55 s more if that is dear to prepare. Any node may be killed at any moment. | operations, first paragraph; CHANGELOG | held | | No breach in the record. |
 | P134 | A machine can be added, restarted, or replaced with an empty disk at any time: later runs use it, and its copies are made again. A drained worker that starts again is used again. | operations, Changing it | held | | No breach in the record. |
 | P135 | `backup` works while the cluster does, and copies only what is new. `backup` and `restore` carry on if they are run again, name any damaged run, finish the others, and fail. | operations, Backups | held | | No breach in the record. |
 | P136 | `--keep N` removes all but the newest N backups, only once every run was backed up, and those that are left can be restored. `restore --backup N` chooses one. | operations, Backups | held | | At ab9d6347: `--keep 3` under faults in 12 scenes, two survivors restored by number in each. Through an old worker more stay, and it says so. |
