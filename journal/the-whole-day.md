@@ -9,7 +9,7 @@ One host cannot say: there the kernel shares out the processor, the network is m
 
 Fleet K was like [the earlier ones](where-the-time-goes.md#the-method), with commit 5dbb115f, but its hosts took more: 0.7 of a machine's 8 cores in the median, and up to 4. [Each run is kept](../bench/results/fifty-machines/day-k.jsonl).
 
-**Even alone, the runs over all claims were slow.** Five of the six moved rows away from slow machines, and four of those did it by reading the store again, for 12 to 25 s, while their loops crawled.
+**Even alone, the runs over all claims were slow.** Five of the six moved rows away from slow machines, and at least three of those did it by reading the store again, for 12 to 25 s, while their loops crawled.
 
 | alone, in seconds | |
 | --- | --- |
