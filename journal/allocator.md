@@ -39,6 +39,7 @@ Our first guess was that one worker had happened to take all rows into its cache
 | files that the scrub had read whole, every two seconds | 3 | it digests a file as it reads it | 3 MiB, and a large file no longer passes through memory |
 | free blocks of 12 KiB or more, between used ones | 4.5 | a resting worker allocates them, drops their pages and frees them | 1.5 to 2 MiB; other threads' pages are out of its reach |
 | smaller ones | 4.5 | none: each holds a link to the next | |
+| of both, those of threads that wait for the disk | | such a thread ends after one idle second, and not ten, which it never reached | 0.4 MiB on one worker, and 3 on the other |
 
 To have every thread collect its own pages gained 0.6 MiB, and was left out. The worker's own memory fell from about 30 MiB to 25. The test is unchanged.
 

@@ -162,6 +162,8 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         // Only the threads that run tasks are ever parked. The others wait for the disk, and are many.
         .on_thread_start(|| baton_columns::Allocator::set_keeping(false))
         .on_thread_park(|| baton_columns::Allocator::set_keeping(true))
+        // Those take turns, so the few calls of an idle worker would keep them all alive, with the memory that each holds.
+        .thread_keep_alive(std::time::Duration::from_secs(1))
         .enable_all()
         .build()?;
     runtime.block_on(async {
