@@ -33,3 +33,8 @@ The run of 50 s was the only one without a move. During the move of the warm one
 - **A restart took 20 to 64 s,** so the upgrade reached five machines in four minutes.
 - **The catalog shared that fate.** One member was on a machine that lost half of its time to its host. When another restarted, the two that were left lost their quorum, and it took 30 s to rebuild. In the last minute all three were up, and still came and went.
   We took no readings of etcd, so whether its disk, its processor or the network was short is not known.
+
+## After the mends
+
+The questions for the second fleet: what have [shares of a ranking](top-k-by-shares.md), silent empty exchanges and dearer moves done to the main job, in turns with b5b3acb8?
+And with [narrower medium runs](widths-under-load.md) and [a floor for giants](giants-under-churn.md), does a day that offers 70% come to its end? The real loss of power needs only five small machines, which are borrowed apart.
