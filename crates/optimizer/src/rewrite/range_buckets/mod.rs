@@ -96,7 +96,7 @@ impl Method {
             return None;
         }
         let (must_count, must_cut) = match sizing.strategy {
-            _ if window.lane_share.is_some() => (false, false),
+            Strategy::Random(_) if window.lane_share.is_some() => (false, false),
             Strategy::Cheapest | Strategy::Fetch | Strategy::Machines => (false, false),
             Strategy::Shuffle => (false, true),
             Strategy::Random(seed) => (seed % 4 == 3, seed % 2 == 1),
