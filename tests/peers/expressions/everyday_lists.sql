@@ -24,5 +24,5 @@ list_reduce(l, lambda a, v: a + v * x) -- refused: cast the list to DOUBLE\[\]
 {{l[2:] ; l[:k] ; k IN l ; p NOT IN words ; k IN [1, 2] ; xor(i, k) ; k ** 2 ; i + 1_000 ; CAST(i AS HUGEINT) // 2 ; CAST(d AS DATETIME) ; date(opened) ; [i, k, ] ; MAP {'a': i, '1': k}[p] ; CAST({'a': i} AS STRUCT(a DOUBLE)).a}} -- as DuckDB
 {{list_median ; list_var_pop ; list_var_samp ; list_stddev_pop ; list_stddev_samp}}({{l ; [h, k, NULL, 3]}}) -- as DuckDB
 {{list_select(l, [2, 1]) ; array_select(words, [1]) ; list_where([i, k], [k > 0 IS TRUE, true]) ; array_where([s], [true]) ; list_sort(list_distinct([k, NULL, k])) ; len(array_zip([i], [k, k]))}} -- as DuckDB
-{{array_cat ; array_concat ; list_cat ; list_concat}}({{l, l ; l, NULL ; words, words}}) -- as DuckDB
+{{array_cat ; array_concat ; list_cat ; list_concat}}({{l, l ; l, NULL ; NULL, NULL ; words, words}}) -- as DuckDB
 array_to_string({{l ; words ; [s] ; [n, k]}}, ',') -- as DuckDB

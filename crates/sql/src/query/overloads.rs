@@ -121,6 +121,7 @@ pub(super) fn choose_by_syntax(expr: &mut ast::Expr) {
 
 /// The call that gives DuckDB's value, where DataFusion's function of that name gives PostgreSQL's.
 fn as_in_duckdb(function: &ast::Function) -> Option<ast::Expr> {
+    let is_null = |value: &&ast::Expr| matches!(bare(value), ast::Expr::Value(it) if it.value == ast::Value::Null);
     let called = |name, values: &[&ast::Expr]| {
         let name = Ident { span: function.name.span(), ..quoted(name) };
         call(name, values.iter().map(|&value| argument(value.clone())).collect())
@@ -130,7 +131,7 @@ fn as_in_duckdb(function: &ast::Function) -> Option<ast::Expr> {
         ("sha256", [_]) => called(LOWER_HEX, &[&whole()]),
         ("to_hex", values) => called("hex", values),
         ("string_to_array", values @ [_, _]) => called("string_split", values),
-        ("array_cat" | "array_concat" | "list_cat" | "list_concat", _) => {
+        ("array_cat" | "array_concat" | "list_cat" | "list_concat", values) if !values.iter().all(is_null) => {
             called("coalesce", &[&whole(), &called("make_array", &[])])
         }
         // Only PostgreSQL has this `encode`, and so its digest is meant, which is bytes.
