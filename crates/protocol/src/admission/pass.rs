@@ -32,10 +32,7 @@ impl Scheduler {
         });
 
         let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
-        // Only one at a time, or a fleet in which nothing gets anywhere would take in every run.
-        let stalled = self.runs.iter().filter(|(_, run)| run.has_stalled(now, self.policy.turn));
-        let stalled = stalled.min_by_key(|(_, run)| run.arrived).map(|(key, _)| key.clone());
-        order.retain(|key| !self.count_if_admitted(now, key, stalled.as_ref() == Some(key), &mut occupancy));
+        order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
         self.take_back_an_admission(&occupancy);
 
         let (mut place, mut queue_time, mut crowd_time) = (0, Duration::ZERO, Duration::ZERO);
@@ -100,14 +97,14 @@ impl Scheduler {
     }
 
     /// Gives whether the run is admitted.
-    fn count_if_admitted(&mut self, now: Duration, key: &RunKey, has_stalled: bool, occupancy: &mut Occupancy) -> bool {
+    fn count_if_admitted(&mut self, now: Duration, key: &RunKey, occupancy: &mut Occupancy) -> bool {
         let Some(Run { demand, state: State::Admitted(reservation), .. }) = self.runs.get_mut(key) else {
             return false;
         };
         if !std::mem::take(&mut reservation.must_yield) {
             reservation.asked_at = None;
         }
-        if !has_stalled && !reservation.has_overstayed(now, self.policy.turn) {
+        if !reservation.has_overstayed(now, self.policy.turn) {
             let has_passed = self.promise.as_ref().is_some_and(|(_, since)| reservation.since > *since);
             reservation.delay = occupancy.reserve(demand, &reservation.placement, &reservation.coordinator, has_passed);
         }
@@ -139,7 +136,7 @@ impl Scheduler {
         // Any placement of its width will do to say how long it takes.
         let some = |width| Vec::from_iter(members.iter().take(width).map(|it| it.name.clone()));
         let width = self.width_for(now, key, crowd).map_err(|width| (some(width), Some(Obstacle::Crowd)))?;
-        let run @ Run { demand, from, arrived, epoch, .. } = &self.runs[key];
+        let run @ Run { demand, from, arrived, .. } = &self.runs[key];
         let Choice { placement, lacks_room, is_large } =
             occupancy.choose(demand, width, &self.readers, |key| self.cached.contains_key(key));
         if is_large && self.reconciliation.is_under_way(now) {
@@ -162,7 +159,7 @@ impl Scheduler {
         if let Some(preparer) = self.preparer(now, key, &placement) {
             return Err((placement, Some(Obstacle::Preparing(preparer))));
         }
-        let reservation = Reservation { delay, ..Reservation::new(now, *epoch, demand, placement, coordinator) };
+        let reservation = Reservation { delay, ..Reservation::new(now, demand, placement, coordinator) };
         if self.is_promised(key) {
             let analyst = demand.analyst.clone();
             self.runs.values_mut().filter(|run| run.demand.analyst == analyst).for_each(|run| run.in_line_since = now);

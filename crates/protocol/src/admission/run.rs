@@ -11,9 +11,6 @@ const WORTH_PREPARING: u32 = 4;
 const TURNS_TO_END: u32 = 3;
 /// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
 const TURNS_TO_OVERSTAY: u32 = 10;
-/// Nor is one that has lost an epoch, and is still preparing after so many turns and so many times its estimate.
-const TURNS_TO_STALL: u32 = 3;
-const STALLED_FACTOR: u32 = 4;
 /// A run is brief if it takes less than this part of a turn.
 const BRIEF_DIVISOR: u32 = 10;
 
@@ -52,8 +49,6 @@ pub(super) struct Reservation {
     pub coordinator: String,
     pub cache_keys: [Digest; 2],
     pub since: Duration,
-    /// The epoch that it began with.
-    pub first_epoch: Epoch,
     pub prepared_at: Option<Duration>,
     /// See [`Outlook::delay`](super::Outlook::delay).
     pub delay: Duration,
@@ -83,15 +78,6 @@ impl Run {
         }
     }
 
-    /// Whether it keeps beginning anew. It cannot yield, as it has saved nothing, and has yet to fill the room that it is given.
-    pub fn has_stalled(&self, now: Duration, turn: Duration) -> bool {
-        self.reservation().is_some_and(|it| {
-            let estimate = self.demand.work.preparing / it.placement.len().max(1) as u32;
-            let patience = (TURNS_TO_STALL * turn).max(STALLED_FACTOR * estimate);
-            it.prepared_at.is_none() && self.epoch > it.first_epoch && now >= it.since + patience
-        })
-    }
-
     pub fn lacks_room(&self) -> bool {
         self.wait().is_some_and(|wait| matches!(wait.obstacle, Obstacle::Memory { .. }))
     }
@@ -103,13 +89,12 @@ impl Run {
 }
 
 impl Reservation {
-    pub fn new(now: Duration, first_epoch: Epoch, demand: &Demand, placement: Placement, coordinator: String) -> Self {
+    pub fn new(now: Duration, demand: &Demand, placement: Placement, coordinator: String) -> Self {
         Self {
             cache_keys: cache_keys(demand, &placement),
             placement,
             coordinator,
             since: now,
-            first_epoch,
             prepared_at: None,
             delay: Duration::ZERO,
             must_yield: false,

@@ -75,7 +75,7 @@ impl Scheduler {
                 (State::Waiting(None), true)
             }
             (Standing::Running { placement, is_prepared }, known) => {
-                let mut reservation = Reservation::new(now, epoch, &demand, placement, from.clone());
+                let mut reservation = Reservation::new(now, &demand, placement, from.clone());
                 if let Some((_, State::Admitted(old))) = known {
                     let Reservation { placement, coordinator, cache_keys, .. } = reservation;
                     reservation = Reservation { placement, coordinator, cache_keys, ..old };

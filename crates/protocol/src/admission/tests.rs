@@ -756,24 +756,6 @@ fn wide_runs_that_crowd_the_fleet_get_narrower_placements_to_themselves_until_it
 }
 
 #[test]
-fn one_run_at_a_time_that_keeps_beginning_anew_lets_another_have_its_room() {
-    let mut hall = Hall::new(4);
-    hall.prepares_at_once = false;
-    for (id, data) in [("a", 1), ("b", 2), ("c", 3)] {
-        hall.submit(id, data, 200, 4);
-        hall.runs.get_mut(id).unwrap().0.demand.work.preparing = Duration::from_secs(40);
-    }
-    hall.wait(100);
-    assert_eq!(hall.running(), "a", "it may only be slow");
-    hall.runs.get_mut("a").unwrap().0.epoch += 1;
-    hall.wait(1);
-    assert_eq!(hall.running(), "a b");
-    hall.runs.get_mut("b").unwrap().0.epoch += 1;
-    hall.wait(100);
-    assert_eq!((hall.running(), hall.yields), ("a b".into(), 0));
-}
-
-#[test]
 fn a_wide_run_goes_where_most_of_its_columns_are_although_a_machine_there_has_died() {
     let mut hall = large_hall();
     hall.prepares_at_once = false;
