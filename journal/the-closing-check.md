@@ -1,7 +1,14 @@
 # The closing check
 
-An independent check of release 0.2.0, at 5dbb115f. **It found no wrong row and no loss.** One run was slow to say why it waited, and one test of the simulator is weaker than it was.
-Later commits have not been through it.
+Independent checks of release 0.2.0. **No run gave a wrong row, and none lost a version that it had to keep.** One delivery stopped for good after its database was restored, and one constant expression differs from both peers.
+
+| commit | what was checked | outcome |
+| --- | --- | --- |
+| 5dbb115f | Every scene below, several times, in parts | One run was slow to say why it waited. |
+| b7da5495 | All 12 steps in one go, with one seed; the code since 5dbb115f, by reading; 274 random loops; the new SQL; stops beside a dear run | The steps and the loops held. Two lists differ from DuckDB's. |
+| 4cb7479b, which changes one line of the optimizer | All 12 steps, with another seed; 83 random loops | **11 steps held, and one did not**: see [the second check](#the-second-check). The loops held. |
+
+Later commits have not been through it. The counts of the next sections are those of 5dbb115f.
 
 ## The problem
 
@@ -58,7 +65,7 @@ The scripts are not in the repository: they are terse, and grew from others that
 
 That is few faults. The check had three cores of a host with four to five busy threads for each, and most faults last ten seconds or more.
 
-## What was found
+## What was found at 5dbb115f
 
 **A run said `running` for 13 s with four of five machines frozen.** They woke then, so it is not known how long that would have lasted. Its parent took 10.5 s to pause, and two other runs 6 s. Nothing was saved meanwhile, and its rows were right.
 It was a fork on a stream that delivered everywhere, and its coordinator froze amid a write to the catalog. Eleven more such outages did not repeat it. **The cause is not known.**
@@ -70,7 +77,7 @@ Our first guess, that runs are taken over one at a time, was wrong: eight paused
 | --- | --- |
 | `test_groups.py`, for `turn` and `answer` | As strict. Outsiders still get 403 on both. A colleague's 400 shows only that the guard has let them pass. |
 | `test_onnx.py`, for NULL | As strict. The unknown category that it dropped is now an error, which has its own test. |
-| The simulator's `rolling_restart`, since 62f9182b | **Weaker.** An epoch that ends by a loss passes, as does any stop that takes 25 s. Its test is still named `..._loses_no_epoch`. |
+| The simulator's `rolling_restart`, since 62f9182b | **Weaker.** An epoch that ends by a loss passes, as does any stop that takes 25 s. a92635bf has mended the first. |
 
 On real processes that promise held: in 20 restarts under load, 71 epochs ended by a planned switch, 3 for a row's error, and none by a loss.
 
@@ -83,11 +90,60 @@ On real processes that promise held: in 20 restarts under load, 71 epochs ended 
 
 A forgery also showed a hole: one refused fork had excused rows of any unknown run in a lake's table. That is closed, and the record was judged again.
 
+## The second check
+
+It used the gate's optimized builds, on six cores beside the gate. All 12 steps take nine minutes there.
+
+### What was found
+
+In the step that did not hold, `delete` was refused for 45 s for two runs, as their database lacked versions. To refuse was right. But:
+
+**A restore behind `retain` stops a delivery for good.** The database had version 79, `retain` let those before 77 go, and the database was restored to 71. It then got none of the next 777.
+The manual says under `retain` that such a database is refused. But the page on PostgreSQL promises that what a backup lacks is delivered again, the reason is "the saved rows cannot be read", and `redeliver` refuses.
+To see it, deliver an endless loop with `retain: {versions: 20}`, back the database up, wait until `oldest_version` has passed that, and restore. The build from before these commits does the same. **It is not mended.**
+
+**A delivery waited for over 45 s without a reason.** It was a cancelled fork with 11 versions, which arrived within 90 s. Two faults fell into that time, and other runs were delivering a backlog at 7 versions a second.
+Perhaps it waited for a session. That is a guess, and it has not been repeated.
+
+**`list_concat(NULL, NULL)` gives `[]`**, and DuckDB gives NULL. That takes two bare NULLs: with NULL columns the two agree. `list || [x]` for a NULL list gives `[x]`, where DuckDB gives NULL.
+Of 77 other queries with the new SQL, 69 were DuckDB's and 8 were refused by one side or both.
+
+### Random loops
+
+Each was compared bit for bit with the build from before these commits, without rules or kernels, and 79 also with DuckDB. A worker was killed during 189, and 72 had 50 workers.
+
+| kind | loops | what varies |
+| --- | --- | --- |
+| Rankings after a join | 176 | Ties, NULLs, tiny groups, crowded files, and bounds that jump. Lanes sent shares in 72, but only 3 of those were unforced plans. |
+| Stages that are empty in some versions | 56 | Chains of joins, unions and windows behind the gate. On 50 workers, exchanges were silent 15,000 times, counted on each worker. |
+| Quantiles, bands, far-apart sums, dates | 66 | Keys, types, NULLs and signs. |
+| Shuffles with a carried table | 59 | Waves, and the moment of the kill. |
+
+The first drafts reached neither shares nor silent exchanges, and passed. Only counting those showed it. The gated loops are silent mainly without `skip-settled-rows`, so that was off on 50 workers.
+Eleven wrong answers came from a build that turned out to have a planted fault in the shares. So the comparison can find one.
+
+Beside a run over 300 million rows, a stopping worker stayed for 1 to 18 s: while it prepared, in its loop, and next to a death. The rows were those of a calm run. The longest stay, 80 s, was not reached.
+An idle worker was under 50 MiB after 9 s in 8 of 8 tries, and settled at 45 to 48. Twelve new or changed tests that depend on timing passed three times each.
+
+### Changed tests
+
+| test | verdict |
+| --- | --- |
+| `test_churn.py` | As strict. NumPy gives every version, and is itself held against the oracle for three. |
+| `failing_objects` | As strict for reads. A HEAD no longer fails, which has its own test. |
+| `test_sql.py`: a death in a query, and the limits | As strict. The first repeats until its kill comes before the command's end. |
+| `test_sink_coordinators.py` | Stricter: the rows must arrive while the broker is still cut off. |
+| `test_changed_rows.py` | As strict. It still does not assert that its kill came in time. |
+| The S3 reader's rest; CatBoost's logarithm | Stricter, with more cases. |
+| Iceberg's fixture; `digest` for `sha256`; `ISNULL` | As strict. |
+| The kernel of `string_to_array` | A little narrower: one plain column and five delimiters, but against Rust's own `split`. |
+| `rolling_restart` | Still a little weaker than before 62f9182b. Any number of stops may take 25 s, and a loss passes if its cause equals the last. |
+
 ## Not covered
 
 - A real loss of power. SIGKILL keeps the page cache, so nothing here tests fsync.
 - Installing from a wheel or a git URL, and the manual's figures of speed.
-- More than 12 workers, large inputs, and runs that spill.
+- More than 50 workers, or more than 12 under any fault but a kill. Large inputs, runs that spill, and a crowded fleet's narrowed runs.
 - Kafka with several brokers, a hosted Iceberg catalog, Spark as a reader, Delta in S3, and TLS to the destinations.
 - Backups of a secured cluster, restored runs that deliver to Delta, Iceberg or Kafka, and restricted rows that are delivered.
 - The console, and what SQL means beyond these workflows.
