@@ -213,7 +213,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [checking-drains-and-upgrades](checking-drains-and-upgrades.md): Drains and rolling upgrades, recorded under load; every scene again; the assertions that have changed.
 - [checking-endless-runs](checking-endless-runs.md): Kafka, `refresh` and `retain`, recorded under faults; the old bugs' scripts after the redesign.
 - [checking-experiments-and-mirrors](checking-experiments-and-mirrors.md): Amendments, forks, changing tables and backups, recorded through power cuts; the tests that were replaced.
-- [the-closing-check](the-closing-check.md): Release 0.2.0 recorded under faults, with tokens, every destination, standbys and the upgrade: no wrong row, and no loss.
+- [the-closing-check](the-closing-check.md): Release 0.2.0 recorded under faults, with tokens, every destination, standbys and the upgrade: no wrong row, and one delivery that a restore stopped.
 - [fault-log](fault-log.md): The log of a fault test says when an outage certainly held, and when it only may have.
 - [checking-unsafe-code](checking-unsafe-code.md): Valgrind runs the kernels' tests in CI, and cargo-deny checks the dependencies.
 - [a-newcomers-trial](a-newcomers-trial.md): An aggregate and a file format were added from the guide alone. Both worked, but the guide's test for a format proved nothing.
@@ -223,7 +223,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside what the hardware could do.
-- [the-whole-day](the-whole-day.md): The bad day on 400 workers, played to its end, before and after the mends.
+- [the-whole-day](the-whole-day.md): The bad day on 400 workers, before and after the mends. Both missed every aim: the fleet waits for its store.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
 - [five-more-workflows](five-more-workflows.md): All five beat DuckDB and none had gained; short partitions, unions and fixed expressions were mended.

@@ -8,7 +8,7 @@ Independent checks of release 0.2.0. **No run gave a wrong row, and none lost a 
 | b7da5495 | All 12 steps in one go, with one seed; the code since 5dbb115f, by reading; 274 random loops; the new SQL; stops beside a dear run | The steps and the loops held. Two lists differ from DuckDB's. |
 | 4cb7479b, which changes one line of the optimizer | All 12 steps, with another seed; 83 random loops | **11 steps held, and one did not**: see [the second check](#the-second-check). The loops held. |
 
-Later commits have not been through it. The counts of the next sections are those of 5dbb115f.
+Two later changes have not been through it: that of `list_concat`, and a rule that was taken out of the scheduler. The counts of the next sections are those of 5dbb115f.
 
 ## The problem
 
@@ -105,7 +105,7 @@ To see it, deliver an endless loop with `retain: {versions: 20}`, back the datab
 **A delivery waited for over 45 s without a reason.** It was a cancelled fork with 11 versions, which arrived within 90 s. Two faults fell into that time, and other runs were delivering a backlog at 7 versions a second.
 Perhaps it waited for a session. That is a guess, and it has not been repeated.
 
-**`list_concat(NULL, NULL)` gives `[]`**, and DuckDB gives NULL. That takes two bare NULLs: with NULL columns the two agree. `list || [x]` for a NULL list gives `[x]`, where DuckDB gives NULL.
+**`list_concat(NULL, NULL)` gives `[]`**, and DuckDB gives NULL. That takes two bare NULLs, and is mended since. `list || [x]` for a NULL list gives `[x]`, as in PostgreSQL and b5b3acb8, where DuckDB gives NULL.
 Of 77 other queries with the new SQL, 69 were DuckDB's and 8 were refused by one side or both.
 
 ### Random loops

@@ -124,3 +124,25 @@ A first turn does not count, as a third cluster was at work. We cannot tell the 
 4. **The load waits for a store** that has the same slow machines. This fleet cannot say what a real one would give.
 
 We did not go on to 1,000 workers. At 400 the fixed cost of a version already decides, and more workers add to it.
+
+## At the end of the round
+
+Since then a lane sends [only its share of a ranking](top-k-by-shares.md), empty exchanges send nothing, and rows move for speed only if that surely pays. Fleet L was like I, with commit b7da5495. Its hosts took 6 to 17%, and up to half from several machines.
+The limits are I's, and were not measured again. b5b3acb8 ran first and then the new build, **once and not in turns,** as the day needed the rest of the time. The digests were equal, and the hosts took as much from both. [Each figure is one run](../bench/results/fifty-machines/fleet-l.jsonl).
+
+| | limit | b5b3acb8 | new | against the old | aim |
+| --- | --- | --- | --- | --- | --- |
+| cold `calibrate`, s | 17.3 | 66.4 | **57.5** | 0.87 | |
+| warm | 0.3 | 18.3, 18.0 | **11.7, 13.1** | 0.69 | 0.55 |
+| an iteration of `logistic`, ms | 78 | 568 | **431** | 0.76 | 0.55 |
+
+| phase | limit | half of the machines had finished | 90% | the last | up to the 90%, of all cores' time | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| submitting | | 1.2 s | | 2.5 s, the worst of 4 | | the first reads the Delta log |
+| cold: reading and joining | 17 s | 44.2 s | 46.2 s | 47.2 s | computing 9%, kernel 8%, sending 8%, the store 18%, disk 0%, hosts 17%, **waiting for the store 39%** | They waited for others: they had the usual work, and were idle for up to half of the time. |
+| cold: the loop and the last row | 0.3 s | | | 57.5 s | computing 25%, kernel 9%, sending 5%, disk 1%, hosts 9%, **waiting 51%** | |
+| a warm iteration, from its `Open` | 3 ms | 718 ms | 740 ms | 782 ms | at work on it 3%, **waiting for an earlier stage or a thread 93%** | Slower machines. Three that lost 36 to 49% to their hosts were last in two thirds of the iterations. |
+| an iteration of `logistic` | 78 ms | 169 ms | 258 ms | 424 ms | at work 55%, **waiting for the others 42%** | One machine that lost 40% was last in 72% of them. |
+
+**The mean worker's version fell from 48 ms on fleet J to 20, and the busiest one's only from 169 to 126.** That gap of six times is what stands in the way: an iteration takes 100 ms, which is a starved worker's time and no longer the work's.
+Only work that moves within a version can hide a machine that is slow for seconds. [That is built for full passes](sharing-within-a-version.md), where it has not paid yet, and not for rows in doubt. The cold run is 3.3 times its limit, and still the store's.

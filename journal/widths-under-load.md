@@ -55,8 +55,8 @@ and 45 are far too many. One host cannot tell, as its workers share a few cores.
 ## A giant that gets nowhere
 
 On both days `rings` saved nothing, as each death threw its first version away, and four giants waited for memory that it had not filled. A run can yield only once it has saved, and was counted for 300 s.
-Now one that has lost an epoch, and still prepares after 90 s and four times its estimate, is not counted, so the next begins beside it. That holds for one run at a time. If both prove large, they spill.
-To send it back to the queue would spare the store. But the scheduler cannot tell it from a giant that is about to finish loading, and their estimates differ by only a quarter. **Only a unit test shows this.**
+So we let the next begin beside one that had lost an epoch, and still prepared after 90 s and four times its estimate. **On the fleet that only added readers to a store that was the limit,** and no giant finished loading. The rule is out, and [kept as a patch](widths-under-load-second-giant.patch).
+To send it back to the queue would spare the store. But the scheduler cannot tell it from a giant that is about to finish loading, and their estimates differ by only a quarter. [The whole day](the-whole-day.md#after-the-mends) has what the narrower runs did.
 
 ## Queries
 
