@@ -72,7 +72,7 @@ So the catalog is out of trouble, and the collapse has become a queue. But the m
 In another, the store's server on a machine that lost 59% to its host had 580 connections, where most had about 200. Every large read meets such a server. A store with machines of its own may not do this, but nothing in Baton would notice if it did.
 
 1. **A giant reads for longer than the fleet is calm.** Alone it loads for 40 to 70 s, and a machine dies every 60. `calibrate` went through 16 epochs, on 288 to 384 workers. Each after the first began with 1,100 to 4,300 splits left to read, and the last with as many as any.
-   One death should cost about 80, so **something throws finished splits away, and we do not know what.** Other giants taking its memory is a guess.
+   One death should cost about 80, so **something throws finished splits away, and we do not know what.** By its eighth epoch it had fetched 1.8 times the table. Other giants taking its memory is a guess.
 2. **We made that worse.** A giant that still prepared after 100 s [let the next begin](widths-under-load.md#a-giant-that-gets-nowhere). The 40 s before the second began, while `rings` had little left to read, were the day's best: small runs took 2.0 times their time alone.
    Reads had timed out before that too. In the end four giants read at once, and none got through. There was no day without that rule to compare with, but it gained nothing, so it is taken out. The older rule, which stops waiting for a giant after 300 s, has the same fault and stays.
 3. **Narrowing trades the processor for the store.** A medium run on 48 workers shares no tables with one on 110, and its 12 places are fixed, however idle the fleet. We expected them to take 20 s each. They ran for 26 to 137 s, in the medians of each 40 s.
