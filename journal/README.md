@@ -229,3 +229,4 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [five-more-workflows](five-more-workflows.md): All five beat DuckDB and none had gained; short partitions, unions and fixed expressions were mended.
 - [a-third-five](a-third-five.md): Again no gain on unseen loops; bands by key, quantiles by selection and sums of far-apart terms were mended.
 - [whole-runs](whole-runs.md): Vector programs and tables in place take unseen loops to 0.81 of b5b3acb8's processor time, for an aim of 0.45.
+- [the-release-in-turns](the-release-in-turns.md): On one idle host `calibrate` takes 0.83 to 0.93 of b5b3acb8's time and unseen loops 0.66. Tiny iterations in flight take 1.67.
