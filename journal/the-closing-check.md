@@ -1,6 +1,6 @@
 # The closing check
 
-Independent checks of release 0.2.0. **No run gave a wrong row, and none lost a version that it had to keep.** One delivery stopped for good after its database was restored, and one constant expression differs from both peers.
+Independent checks of release 0.2.0. **No run gave a wrong row, and none lost a version that it had to keep.** One delivery stopped for good after its database was restored, and runs queued for a minute behind loops that had no client.
 
 | commit | what was checked | outcome |
 | --- | --- | --- |
@@ -139,10 +139,19 @@ An idle worker was under 50 MiB after 9 s in 8 of 8 tries, and settled at 45 to 
 | The kernel of `string_to_array` | A little narrower: one plain column and five delimiters, but against Rust's own `split`. |
 | `rolling_restart` | Still a little weaker than before 62f9182b. Any number of stops may take 25 s, and a loss passes if its cause equals the last. |
 
+## A real loss of power
+
+Four machines of two cores, with the embedded catalog and commit 022683a3, lost their power together three times under load, once with slow disks. One stayed dead after the last. A file that was never synced lost 70 to 100% of its lines each time.
+The load had 593 runs, 260 amendments and 817 answers to driven loops. **Nothing that had been confirmed was lost,** and 81,000 versions were the sequential program's. A new run was accepted 5.5 to 7.5 s after each cut, of which the machines were off for 5 to 7.
+
+**The judge's verdict was still a breach, of "runs go on".** Three resumed runs were queued for over 60 s, behind up to 76 others, and hardly a run began in that minute. The load had left dozens of driven loops without a client.
+The queue moved as soon as the judge cancelled those, so **loops that wait for a client appear to keep their places,** and not to take turns. That is not mended.
+The three then finished, and a second reading found their rows and amendments right. In that doubled record the judge missed one of its 11 forgeries, having rejected all in the first.
+
 ## Not covered
 
-- A real loss of power. SIGKILL keeps the page cache, so nothing here tests fsync.
-- Installing from a wheel or a git URL, and the manual's figures of speed.
+- A loss of power with etcd as the catalog, or on the large fleet.
+- The manual's figures of speed. Installing from a wheel and from a git URL is in the gate, with its own build.
 - More than 50 workers, or more than 12 under any fault but a kill. Large inputs, runs that spill, and a crowded fleet's narrowed runs.
 - Kafka with several brokers, a hosted Iceberg catalog, Spark as a reader, Delta in S3, and TLS to the destinations.
 - Backups of a secured cluster, restored runs that deliver to Delta, Iceberg or Kafka, and restricted rows that are delivered.
