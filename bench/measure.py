@@ -9,11 +9,10 @@ import sys
 import tempfile
 from pathlib import Path
 
+from basics import ROOT, WORKFLOW_FOLDERS, count
 from processor_time import run_timed
 
-ROOT = Path(__file__).resolve().parent.parent
 CACHE = Path(os.environ.get("BATON_BENCH_CACHE", ROOT / ".cache/bench"))
-WORKFLOW_FOLDERS = ("examples", "bench/workflows", "bench/workflows/variants")
 sys.path.insert(0, str(ROOT / "tests"))
 
 try:
@@ -39,11 +38,6 @@ def parser(description, measures=()):
     parser.add_argument("--data", type=Path, help="use this data root as it is, in place of --claims and --seed")
     parser.add_argument("--repeat", type=int, default=1)
     return parser
-
-
-def count(text):
-    unit = {"k": 10**3, "m": 10**6, "b": 10**9}.get(text[-1].lower())
-    return int(text[:-1]) * unit if unit else int(text)
 
 
 class Bench:

@@ -10,14 +10,11 @@ from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
-import oracle
-
 from . import causes, gauges
-from .books import book
 from .client import Client
 from .jobs import Job, runs_before_the_append, schedule
-from .lake import Lake
 from .options import Options
+from .source import source_of
 
 SIDE_BY_SIDE = 6
 IDLE_S = 3
@@ -39,8 +36,9 @@ def measure(options: Options) -> None:
 
     Days are alike. So of the jobs with one workflow and size, whose days an earlier job has or has not read, only the
     first is timed. The others take its times, and are run side by side for their answers."""
-    jobs, lake, client = schedule(options), Lake(options), Client(options, "alone")
-    lake.open_for_the_day()
+    jobs, source = schedule(options), source_of(options)
+    client = Client(options, source, "alone")
+    source.open_for_the_day()
     client.wait_for_the_fleet()
     repeats, idle = Counter(jobs), _idle_cores(options)
     baselines: dict[Job, Baseline] = {}
@@ -48,7 +46,7 @@ def measure(options: Options) -> None:
     untimed: list[Job] = []
     for number, job in enumerate(jobs):
         if number == runs_before_the_append(options):
-            lake.append()
+            source.append()
         if job in baselines:
             continue
         is_read = any(it.days == job.days and it not in untimed for it in baselines)
@@ -99,7 +97,7 @@ def _measure_job(options: Options, client: Client, job: Job, times: int, idle_co
             )
             client.explain(outcome)
             baseline.parts.append(outcome.parts | {"submitting": outcome.submitting})
-        if len(job.days) * (options.claims // options.days) <= options.oracle_up_to:
+        if len(job.days) * options.claims_a_day <= options.oracle_up_to:
             _ask_the_oracle(options, job, Path(folder))
             baseline.has_met_the_oracle = True
     return baseline
@@ -107,9 +105,9 @@ def _measure_job(options: Options, client: Client, job: Job, times: int, idle_co
 
 def _ask_the_oracle(options: Options, job: Job, folder: Path) -> None:
     """It is given plain files of only the job's days, so it also checks the choice of files and of the snapshot."""
-    for day in job.days:
-        for name, rows in book(options, day).items():
-            rows.write_parquet(folder / "data" / name / f"{day}.parquet", mkdir=True)
+    import oracle  # A full-sized day has no job so small, and so needs no DuckDB.
+
+    source_of(options).write_plain_files(job, folder / "data")
     oracle.run(oracle.Workflow.parse(job.plain_text()), folder / "data", folder / "want", threads=4)
     try:
         oracle.compare(folder / "want", folder / "got-0")

@@ -8,24 +8,24 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from . import gauges
 from .client import Client, Outcome
 from .jobs import Job, runs_before_the_append, schedule
-from .lake import Lake
 from .options import Options
-from .questions import Questions
+from .questions import ask
 from .record import Recorder
+from .source import source_of
 
 METER_EVERY_S = 5
 
 
 class Day:
     def __init__(self, options: Options) -> None:
-        self._options, self._lake, self._recorder = options, Lake(options), Recorder(options)
+        self._options, self._source, self._recorder = options, source_of(options), Recorder(options)
         self._jobs, self._taken, self._lock = schedule(options), 0, threading.Lock()
-        self._all_taken, self._questions = threading.Event(), Questions(options)
+        self._all_taken, self._questions = threading.Event(), self._source.questions()
         self._submissions_over_all: list[threading.Event] = []
 
     def play(self, start: float) -> None:
-        options, operator = self._options, Client(self._options, "operator", self._recorder.run)
-        self._lake.open_for_the_day()
+        options, operator = self._options, Client(self._options, self._source, "operator", self._recorder.run)
+        self._source.open_for_the_day()
         operator.wait_for_the_fleet()
         if (early_s := start - time.time()) < 0:
             raise SystemExit(f"the fleet was ready only {-early_s:.0f} s after the day's start")
@@ -41,7 +41,8 @@ class Day:
             list(pool.map(operator.explain, [outcome for analyst in analysts for outcome in analyst.result()]))
 
     def _work(self, name: str) -> list[Outcome]:
-        client, chance = Client(self._options, name, self._recorder.run), random.Random(f"{self._options.seed}-{name}")
+        client = Client(self._options, self._source, name, self._recorder.run)
+        chance = random.Random(f"{self._options.seed}-{name}")
         outcomes: list[Outcome] = []
         while True:
             self._all_taken.wait(chance.uniform(0, 2 * self._options.think))
@@ -49,7 +50,7 @@ class Day:
             if not (job := self._next_job(submitted)):
                 return outcomes
             outcomes.append(client.run(job, submitted.set))
-            self._recorder.answer(self._questions.ask(client, chance))
+            self._recorder.answer(ask(client, chance.choice(self._questions)))
 
     def _next_job(self, submitted: threading.Event) -> Job | None:
         with self._lock:
@@ -59,7 +60,7 @@ class Day:
                 # Otherwise either snapshot would be right for them.
                 for earlier in self._submissions_over_all:
                     earlier.wait()
-                self._lake.append()
+                self._source.append()
             job = self._jobs[self._taken]
             self._taken += 1
             if self._taken == len(self._jobs):

@@ -14,7 +14,7 @@ KEYS = {"claim_id": "claims", "policy_id": "policies", "provider_id": "providers
 
 def book(options: Options, day: int) -> dict[str, pl.DataFrame]:
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
-        size = ["--claims", str(options.claims // options.days), "--seed", str(options.seed * 1_000_000 + day)]
+        size = ["--claims", str(options.claims_a_day), "--seed", str(options.seed * 1_000_000 + day)]
         subprocess.run([options.baton, "gen", folder, *size], check=True, capture_output=True)
         tables = {name: pl.read_parquet(Path(folder, name, "*.parquet")) for name in TABLES}
     if options.without_notes:

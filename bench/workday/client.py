@@ -17,6 +17,7 @@ from . import causes
 from .fleet import addresses
 from .jobs import Job
 from .options import Options
+from .source import Source
 
 # Commands try for so long, which outlasts any death of the day.
 RETRY_S = 120
@@ -37,9 +38,11 @@ class Outcome:
 
 
 class Client:
-    def __init__(self, options: Options, owner: str, note: Callable[[Outcome], object] = lambda outcome: None) -> None:
+    def __init__(
+        self, options: Options, source: Source, owner: str, note: Callable[[Outcome], object] = lambda outcome: None
+    ) -> None:
         """`note` is told of a run when it begins, and whenever more is known."""
-        self._note = note
+        self._source, self._note = source, note
         self._options, self._environment = options, os.environ | {"BATON_OWNER": owner}
         known = addresses(options)
         self._cluster = ",".join(random.Random(owner).sample(known, min(len(known), 2 * options.workers + 1)))
@@ -64,12 +67,13 @@ class Client:
     ) -> Outcome:
         with tempfile.TemporaryDirectory(dir=self._options.dir) as folder:
             file, out, run = Path(folder, "workflow.yaml"), Path(folder, "out"), f"{job}-{uuid.uuid4().hex[:8]}"
-            file.write_text(job.text())
+            text, data = self._source.submission(job)
+            file.write_text(text)
             outcome = Outcome(job, run, time.time())
             self._note(outcome)
             try:
                 try:
-                    self._ask("submit", file, "--data", self._options.data, "--id", run)
+                    self._ask("submit", file, "--data", data, "--id", run)
                 finally:
                     on_submitted()
                 outcome.submitting = round(time.time() - outcome.began, 3)
@@ -88,8 +92,8 @@ class Client:
         self._note(outcome)
         return outcome
 
-    def sql(self, query: str) -> str:
-        return self._ask("sql", query, "--data", self._options.data, "--json")
+    def sql(self, query: str, data: str) -> str:
+        return self._ask("sql", query, "--data", data, "--json")
 
     def explain(self, outcome: Outcome) -> None:
         """Its figures may have died with a machine."""

@@ -1,12 +1,11 @@
 """What the analysts submit, in order. It follows from the options alone, so every answer is known beforehand."""
 
 import random
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
-import yaml
-
-from measure import ROOT, WORKFLOW_FOLDERS
+from basics import ROOT, WORKFLOW_FOLDERS
 
 from .options import Options
 
@@ -20,6 +19,7 @@ class Job:
     size: str
     workflow: str
     days: range
+    iterations: int | None = None
 
     def __str__(self) -> str:
         return f"{self.workflow}-{self.days[0]}-{self.days[-1]}"
@@ -27,17 +27,8 @@ class Job:
     def plain_text(self) -> str:
         """The workflow for tables that have only these days."""
         files = (Path(ROOT, folder, f"{self.workflow}.yaml") for folder in WORKFLOW_FOLDERS)
-        return next(file for file in files if file.exists()).read_text()
-
-    def text(self) -> str:
-        workflow = yaml.safe_load(self.plain_text())
-        for name in list(workflow["inputs"]):
-            workflow["inputs"][f"all_{name}"] = workflow["inputs"].pop(name)
-            # The table's snapshot alone decides whether a run over all claims has the new day.
-            is_whole = (self.size, name) == ("all", "claims")
-            where = "" if is_whole else f" WHERE booked BETWEEN {self.days[0]} AND {self.days[-1]}"
-            workflow["steps"][name] = f"SELECT * EXCLUDE (booked) FROM all_{name}{where}"
-        return str(yaml.safe_dump(workflow, sort_keys=False))
+        text = next(file for file in files if file.exists()).read_text()
+        return re.sub(r"iterations: \d+", f"iterations: {self.iterations}", text) if self.iterations else text
 
 
 def runs_before_the_append(options: Options) -> int:
@@ -51,7 +42,7 @@ def schedule(options: Options) -> list[Job]:
     chance.shuffle(sizes)
     jobs: list[Job] = []
     for number, size in enumerate(sizes):
-        days = options.days + (number >= runs_before_the_append(options))
+        days = options.days + (options.has_store and number >= runs_before_the_append(options))
         width = {"small": 1, "medium": max(2, options.days // 50), "all": days}[size]
         ranks = range(min(SUBSETS[size], days // width))
         end = days - width * chance.choices(ranks, [1 / (rank + 1) for rank in ranks])[0]
@@ -59,5 +50,6 @@ def schedule(options: Options) -> list[Job]:
             workflow = chance.choice(options.giants) if any(job.size == "all" for job in jobs) else "rings"
         else:
             workflow = chance.choice(options.untuned if chance.random() < UNTUNED_SHARE else options.workflows)
-        jobs.append(Job(size, workflow, range(end - width, end)))
+        iterations = options.rings_iterations if workflow == "rings" else None
+        jobs.append(Job(size, workflow, range(end - width, end), iterations))
     return jobs

@@ -6,16 +6,20 @@ import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import boto3
 import polars as pl
 import pyarrow as pa
+import yaml
 from deltalake import DeltaTable, Schema
 from deltalake.exceptions import TableNotFoundError
 from deltalake.transaction import AddAction, create_table_with_add_actions
 
 from .books import TABLES, book
+from .jobs import Job
 from .options import Options
+from .source import DAYS_ASKED_ABOUT, DEAREST, TOTALS, Question
 
 
 class Lake:
@@ -44,6 +48,32 @@ class Lake:
         table = DeltaTable(f"{self._options.data}/claims")
         file = self._uploaded("claims", self._options.days)
         table.create_write_transaction([file], "append", table.schema(), partition_by=["booked"])
+
+    def submission(self, job: Job) -> tuple[str, str]:
+        workflow = yaml.safe_load(job.plain_text())
+        for name in list(workflow["inputs"]):
+            workflow["inputs"][f"all_{name}"] = workflow["inputs"].pop(name)
+            # The table's snapshot alone decides whether a run over all claims has the new day.
+            is_whole = (job.size, name) == ("all", "claims")
+            where = "" if is_whole else f" WHERE booked BETWEEN {job.days[0]} AND {job.days[-1]}"
+            workflow["steps"][name] = f"SELECT * EXCLUDE (booked) FROM all_{name}{where}"
+        return str(yaml.safe_dump(workflow, sort_keys=False)), self._options.data
+
+    def write_plain_files(self, job: Job, folder: Path) -> None:
+        for day in job.days:
+            for name, rows in book(self._options, day).items():
+                rows.write_parquet(folder / name / f"{day}.parquet", mkdir=True)
+
+    def questions(self) -> list[Question]:
+        """Polars works out their answers from the same rows."""
+        options, questions = self._options, []
+        for day in range(options.days - DAYS_ASKED_ABOUT, options.days):
+            claims, where = book(options, day)["claims"], f"WHERE booked = {day}"
+            totals = claims.group_by("claim_type").agg(n=pl.len(), most=pl.max("amount_cents")).sort("claim_type")
+            dearest = claims.sort("amount_cents", "claim_id", descending=True, nulls_last=True).select("claim_id")
+            questions.append(Question(options.data, TOTALS.format(where=where), totals.to_dicts()))
+            questions.append(Question(options.data, DEAREST.format(where=where), dearest.head(5).to_dicts()))
+        return questions
 
     def _create(self, name: str, days: range) -> None:
         with ThreadPoolExecutor(8) as pool:

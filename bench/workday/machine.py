@@ -36,11 +36,9 @@ class Machine:
         shutil.rmtree(self._dir, ignore_errors=True)
         stalls = self._options.stalls if start is not None else 0
         try:
-            with (
-                stalling(os.environ["AWS_ENDPOINT"], stalls) as self._environment["AWS_ENDPOINT"],
-                gauges.serving(self._host, self._gauges),
-                ThreadPoolExecutor() as pool,
-            ):
+            with contextlib.ExitStack() as way, gauges.serving(self._host, self._gauges), ThreadPoolExecutor() as pool:
+                if self._options.has_store:
+                    self._environment["AWS_ENDPOINT"] = way.enter_context(stalling(os.environ["AWS_ENDPOINT"], stalls))
                 self._start()
                 hardships = (self._die, self._upgrade, self._slow_down)
                 parts = [pool.submit(part, start) for part in hardships if start is not None]

@@ -3,7 +3,9 @@
 import argparse
 from pathlib import Path
 
-from measure import ROOT, count
+from basics import ROOT, count
+
+SYNTHETIC = "synthetic:"
 
 
 class Options(argparse.Namespace):
@@ -20,6 +22,7 @@ class Options(argparse.Namespace):
     workflows: list[str]
     untuned: list[str]
     giants: list[str]
+    rings_iterations: int | None
     analysts: int
     think: float
     runs: int
@@ -39,6 +42,14 @@ class Options(argparse.Namespace):
     upgrade_at: float
     upgrade_takes: float
 
+    @property
+    def has_store(self) -> bool:
+        return self.data != SYNTHETIC
+
+    @property
+    def claims_a_day(self) -> int:
+        return self.claims // self.days
+
 
 def _words(text: str) -> list[str]:
     return text.split(",")
@@ -53,7 +64,7 @@ def parse(description: str | None) -> Options:
     add("--seed", type=int, default=1)
 
     add = parser.add_argument_group("the tables").add_argument
-    add("--data", default="s3://lake/day")
+    add("--data", default="s3://lake/day", help=f"or `{SYNTHETIC}`, for a day without a store [%(default)s]")
     add("--claims", type=count, default="10b", help="in all [%(default)s]")
     add("--days", type=int, default=2000, help="a small run reads one, and a medium one 2%% of them [%(default)s]")
     add("--without-notes", action="store_true", help="no workflow reads that column, which is most of the bytes")
@@ -65,6 +76,7 @@ def parse(description: str | None) -> Options:
     add(
         "--giants", type=_words, default="calibrate,logistic", help="read all claims, as does one `rings` [%(default)s]"
     )
+    add("--rings-iterations", type=int, help="in place of that workflow's own")
     add("--analysts", type=int, default=120)
     add("--think", type=float, default=30, help="mean seconds before each run [%(default)s]")
     add("--runs", type=int, default=1000)
@@ -98,4 +110,6 @@ def parse(description: str | None) -> Options:
     needs["report"] = ["hosts"]
     if missing := [name for name in needs.get(options.part, []) if getattr(options, name) is None]:
         parser.error(f"`{options.part}` needs --{missing[0]}")
+    if options.part in ("table", "commit", "append", "download") and not options.has_store:
+        parser.error(f"`{options.part}` needs a store in --data")
     return options

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from . import causes, gauges, record
+from . import alone, causes, gauges, record
 from .alone import Baseline
 from .client import Outcome
 from .fleet import addresses
@@ -96,6 +96,13 @@ class Report:
             },
             **{size: _figures(runs) for size, runs in by_size.items() if runs},
         }
+
+
+def report(options: Options) -> Report:
+    """Of the day that was last played with these options. It is also written."""
+    figures = Report(options, alone.read(options))
+    figures.write()
+    return figures
 
 
 def _judge(outcome: Outcome, others: list[Outcome], baseline: Baseline) -> Judged:
