@@ -21,8 +21,9 @@ pub(crate) fn spawn(job: impl FnOnce() + Send + 'static) {
     thread::Builder::new().name("idle".into()).spawn(run).expect("the system has a thread to spare");
 }
 
-/// Writes a file without leaving dirty pages behind. The kernel would write those out in bursts of gigabytes, and a
-/// checkpoint's fsync would queue behind them. This way it waits for one step at most.
+/// Writes a file without leaving its pages behind. The kernel would write dirty ones out in bursts of gigabytes, and a
+/// checkpoint's fsync would queue behind them. This way it waits for one step at most. Clean ones would be a second copy
+/// of rows that are in memory, and a virtual machine pays dearly for each page that it has not used before.
 pub(crate) fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
     for step in contents.chunks(STEP_BYTES) {
@@ -30,8 +31,12 @@ pub(crate) fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
         #[cfg(target_os = "linux")]
         if contents.len() > STEP_BYTES / 8 {
             let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-            // SAFETY: the descriptor is open, and no memory is passed. If this fails, the pages are written later.
-            unsafe { libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(&file), 0, 0, flags) };
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
+            // SAFETY: the descriptor is open, and no memory is passed. If these fail, the pages are written later.
+            unsafe {
+                libc::sync_file_range(descriptor, 0, 0, flags);
+                libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_DONTNEED);
+            }
         }
     }
     Ok(())
