@@ -108,6 +108,8 @@ The steps are in the order in which to take them. Each can land alone. None has 
 
 ### C. The queue
 
+Steps 1 to 3 [have been taken](whatever-has-a-place-takes-turns.md), and narrowing [is gone](a-share-that-is-saved-up.md).
+
 1. **Resolve a demand once (A2).** `Work::time_on` is given wished-for workers (`Run::patience`, `Demand::is_brief`), placed workers (`has_had_its_turn`), listed ones (`pass.rs`) or threads (`occupancy.rs`).
    Add `Threads`, and `Demand::on(&[Member]) -> Fit { workers, threads, time, bytes_each }`. `Scheduler::hear` keeps the `Fit` in its `Run`, and `query.rs` makes its own. Brief is then defined once. The admission tests give every worker one thread; give them several first.
 2. **Ask a run that can yield (A4).** `ask_to_yield` picks the largest, and then drops it for its priority. Pick among those that may yield, if the waiting run would fit beside the rest.

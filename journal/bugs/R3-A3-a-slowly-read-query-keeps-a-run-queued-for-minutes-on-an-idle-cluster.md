@@ -1,17 +1,13 @@
 # A3: a query that is being read never gives its memory back when asked, so a run waits for minutes on an idle cluster
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** What has had its turn goes back to the queue if another has waited as long for its memory, no run
-starves, and a query has a run's limits. The longest turn is 90 s.
+**How it showed.** A run stayed queued for minutes behind a query that computed, or whose answer was read slowly. No status showed what it waited for.
 
-**History.** Two workers of 512 MiB. One client reads `SELECT * FROM 't/' ORDER BY v` (6 million rows) at 256 KiB a second.
-Another analyst submits a run over the same table. It is still `queued` after 130 s, with idle workers, behind "the runs before
-it", though `baton status` lists none and there is nothing to cancel. It ends within seconds once the reader hangs up.
+**Cause.** A query kept a reservation, and never looked whether it was asked to yield.
 
-**Control.** With an endless run of the same size in place of the query, the second run gets its turn.
+**Fix.** A query gives way once while it computes. Once its answer is computed it gives back only its reservation, and the rows spill. The waiting run's reason says that it waits behind a query. [The reasons](../whatever-has-a-place-takes-turns.md).
 
-**Cause.** `Answering::run` (crates/coordinator/src/query.rs) keeps its reservation while it sends rows, and never looks at
-`told_to_yield`. By the code, the scheduler stops counting it only ten turns (300 s) after it first asked.
+**Test.** `tests/test_places.py`, and `crates/protocol/src/admission/tests/turns.rs`.
 
-**Test.** `scripts/known-bugs A3`, which is expected to fail.
+**Cost.** A query that gives way loses its work. The second time it keeps its place until its answer is computed, and is waited for during 300 s.

@@ -1,17 +1,13 @@
 # A4: once one endless run has a priority, an ordinary run beside it never gives way, and a queued run waits for good
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** "A run that has had 30 s goes back to the queue ... if another has waited as long for its memory". "no run
-starves".
+**How it showed.** Once one of two endless runs had a priority, the other never gave way, and a third run stayed queued for good.
 
-**History.** Two workers take two large runs at a time. Two streams have those places, and wait for their next batch. An admin
-prioritizes the first. A third run, of three iterations, is submitted. The second stream has no priority, is idle, and would make enough
-room. It is never asked, and the third run stays number 1 in the queue.
+**Cause.** The scheduler picked the largest run to yield, and then dropped it for its priority.
 
-**Control.** Without the priority, the third run finishes within its first turn. It runs beside the trigger, on a fleet of its own.
+**Fix.** It picks among those that may yield, unless the runs with priority alone leave no room. Room that is kept for a waiting run now allows for them too. [The reasons](../whatever-has-a-place-takes-turns.md).
 
-**Cause.** `protocol/src/admission/pass.rs`, `ask_to_yield`. It first picks one run, the largest and of equals the oldest, and then drops
-that if it has a priority. So nobody is asked. A run with a priority never yields, and so is always the oldest. Sizes are equal up to a factor of two.
+**Test.** `crates/protocol/src/admission/tests/turns.rs`, with a generated test that every run gets its turn.
 
-**Test.** `scripts/known-bugs A4`, which is expected to fail.
+**Cost.** None known.

@@ -20,6 +20,7 @@ use axum::{
 };
 use baton_columns::ipc;
 use baton_frontend::Worker;
+use baton_http::Unrepeatable;
 use baton_protocol::{
     access::Sources,
     queries::{AnswerFrame, Query},
@@ -139,7 +140,7 @@ pub(crate) async fn query(
     if format == RowFormat::Frames {
         let frames = while_entitled(frames, right, sources, AnswerFrame::Failed);
         let pieces = frames.flat_map(|frame| stream::iter(frame.encode())).map(Ok::<_, io::Error>);
-        return Ok((headers, Extension(Judged), Body::from_stream(pieces)).into_response());
+        return Ok((headers, Extension(Judged), Extension(Unrepeatable), Body::from_stream(pieces)).into_response());
     }
     let worker = worker.beyond_request();
     let render = move |frame| {
@@ -153,7 +154,7 @@ pub(crate) async fn query(
     let rendered = frames.map(render).buffered(BATCHES_AT_ONCE);
     let rendered = while_entitled(rendered, right, sources, |refusal| Err(io::Error::other(refusal)));
     let pieces = rendered.map_ok(|parts| stream::iter(parts).map(Ok::<_, io::Error>)).try_flatten();
-    Ok((headers, Extension(Judged), Body::from_stream(pieces)).into_response())
+    Ok((headers, Extension(Judged), Extension(Unrepeatable), Body::from_stream(pieces)).into_response())
 }
 
 /// The `frames`, as long as the caller may read the `sources`. The first that it may not is `refused` instead, and is the last.

@@ -209,6 +209,7 @@ impl Registry {
         let (id, revision) = (record.run.id.clone(), self.catalog.new_revision());
         record.date_changes(entry.live(), self.fleet.host.now_ms());
         record.sequence = entry.record.as_ref().map_or(0, |old| old.sequence) + 1;
+        entry.record.iter().for_each(|old| record.count_note(old, &self.fleet.me.name));
         record.read_as = (entry.pass.term, Some(revision));
         let (key, value) = (format!("{RUNS}{id}"), serde_json::to_vec(&record).expect("a record is plain data"));
         let mut writes = vec![stage(&key, Some(value.into()), revision)];

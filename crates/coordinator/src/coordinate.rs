@@ -10,6 +10,7 @@ use baton_cluster::Entry;
 use baton_host::crash::attribute_future;
 use baton_protocol::{
     Epoch,
+    admission::Capacity,
     crashes::CrashLog,
     pause::Condition,
     reasons::{Code, Reason},
@@ -103,6 +104,7 @@ pub(crate) async fn coordinate(
             }
             return Ok(());
         } else if is_leaving || blocklist.should_resign(&service.fleet.me.name) {
+            reservation.iter().for_each(|it: &Arc<Reservation>| it.hand_on());
             step_down(service, &entry, record.clone(), None).await?;
             let last_group = Vec::from_iter(record.workers.iter().filter_map(|name| service.fleet.named(name)));
             failures::find_successor(&service.fleet, &record, &last_group).await;
@@ -127,9 +129,6 @@ pub(crate) async fn coordinate(
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
-        if let Some(placement) = &placement {
-            record.narrowed_to = demand.width_in_a_crowd(&service.fleet.known()).filter(|&it| it == placement.len());
-        }
         let target = course.target();
         let names = placement.as_ref().or(target.as_ref().map(|it| &it.workers)).unwrap_or(&record.workers);
         let mut width = Width::of(&service.fleet, &record, &submission);
@@ -150,6 +149,7 @@ pub(crate) async fn coordinate(
         let worker_group = &gathered.worker_group;
         // Only once: if the other does not take the run, it is better coordinated from here than not at all.
         if let Some(successor) = gathered.successor.as_ref().filter(|_| !has_handed_over) {
+            reservation.iter().for_each(|it| it.hand_on());
             (has_handed_over, reservation) = (true, None);
             step_down(service, &entry, record.clone(), None).await?;
             failures::hand_over(&service.fleet, &record, placement.clone(), successor).await;
@@ -201,7 +201,7 @@ pub(crate) async fn coordinate(
             Coordinator { name, address, fence: service.fleet.host.runtime.random() },
             worker_group::names(worker_group),
         );
-        let time_left = demand.work.time_on(worker_group.iter().map(|member| member.threads).sum());
+        let time_left = demand.on(Capacity::of(worker_group)).time;
         claimed.expected_end_ms = demand.work.end_ms(service.fleet.host.now_ms(), time_left);
         let lack_of_disks = stalled_disks::first_look(&service.fleet, worker_group).await;
         if lack_of_disks.is_some() {
@@ -336,12 +336,22 @@ pub(crate) async fn step_down(
     mut record: RunRecord,
     reason: Option<Reason>,
 ) -> Result<(), Unavailable> {
-    record.coordinator = None;
-    if reason.is_some() {
-        record.report(Phase::Paused, reason);
+    let mut entry = entry.clone();
+    loop {
+        record.coordinator = None;
+        if reason.is_some() {
+            record.report(Phase::Paused, reason.clone());
+        }
+        if entry.record.as_ref() == Some(&record) || service.registry.swap(&entry, record.clone()).await?.is_some() {
+            return Ok(());
+        }
+        // A reader's note must not cost the run a whole round, in which it says that it runs.
+        let current = service.registry.get(&record.run.id).await?;
+        let has_only_notes = |(now, old): &(RunRecord, &RunRecord)| {
+            now.notes > old.notes && (now.renewals(), now.orders) == (old.renewals(), old.orders)
+        };
+        let noted = current.record.clone().zip(entry.record.as_ref()).filter(has_only_notes);
+        let Some((noted, _)) = noted.filter(|_| reason.is_some()) else { return Ok(()) };
+        (entry, record) = (current, RunRecord { retry_status: record.retry_status, ..noted });
     }
-    if entry.record.as_ref() != Some(&record) {
-        service.registry.swap(entry, record).await?;
-    }
-    Ok(())
 }

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use baton_protocol::{
-    Rank, Version,
+    Rank,
     checkpoint::Head,
     copies::Member,
     reasons::{Code, Reason},
@@ -15,7 +15,6 @@ use baton_submission::Submission;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    consider,
     given::lacks_file,
     given::{Replacements, amendments_of, first_checkpoint},
     lease::{Deposed, Lease, RENEWAL_GAP},
@@ -31,6 +30,7 @@ use crate::{
     target::{Course, Steering},
     unreadable,
     worker_group::{Blocklist, Gathered, Shortage},
+    yielding::{self, Wait},
 };
 
 /// How often a lost file is looked for again.
@@ -98,7 +98,7 @@ pub(crate) async fn run(
         never = stalled_disks::watch(lease, &coordinating.loop_end, worker_group) => match never {},
         (writer, cause) = obstacles::find_outreached(&lease.service.fleet, worker_group, rank, &coordinating.loop_end) => Outcome::RetryableFailure(writer, cause),
         Err(outcome) = coordinating.renew() => outcome,
-        outcome = coordinating.yield_reservation() => outcome,
+        () = yielding::take_turns(lease, &coordinating.loop_end) => Outcome::Done,
     };
     let executor = lease.service.executors.get(lease.fence);
     if let Some(executor) = executor {
@@ -228,12 +228,6 @@ impl Coordinating<'_> {
         let began = Instant::now();
         loop {
             let sequence = self.lease.record().sequence;
-            // Its turn begins, although it may save nothing for a day.
-            let is_prepared = || service.executors.get(self.lease.fence).is_some_and(|it| it.is_prepared());
-            let is_idle = self.idle_until().is_some() || self.unanswered().is_some();
-            if (is_idle && is_prepared()) || self.awaits_mending() {
-                self.lease.reservation.note_prepared();
-            }
             sleep(RENEWAL_GAP).await;
             // The coordinator's executor ends itself if its link to itself breaks, and is ended by a newer epoch.
             let must_leave = match service.executors.get(self.lease.fence) {
@@ -242,12 +236,15 @@ impl Coordinating<'_> {
                     executor.must_leave()
                 }
                 None if self.loop_end.has_begun() => true,
-                None => service.fleet.is_draining() && (self.awaits_mending() || began.elapsed() > USUAL_STAY),
+                None => {
+                    service.fleet.is_draining()
+                        && (matches!(self.wait(), Wait::Mending) || began.elapsed() > USUAL_STAY)
+                }
             };
             if must_leave {
                 return Err(Outcome::RetryableFailure(self.rank, RetryableFailure::Regroup));
             }
-            if let Some((vote, reason)) = self.idle_until().and_then(AbsentBatch::overdue_vote)
+            if let Some((vote, reason)) = self.wait().batch().and_then(AbsentBatch::overdue_vote)
                 && self.lease.record().missing.is_none()
             {
                 self.lease.write(|record| record.pause_until(vote.clone(), reason.clone())).await?;
@@ -255,7 +252,7 @@ impl Coordinating<'_> {
             }
             // A scratch run reads what was complete once, so no writer is about to finish it.
             if let Some(batch) =
-                self.idle_until().filter(|it| self.lease.stops_after.is_some() && it.unconfirmed.is_none())
+                self.wait().batch().filter(|it| self.lease.stops_after.is_some() && it.unconfirmed.is_none())
             {
                 let reason =
                     Reason::new(Code::AwaitingBatch, format!("the batch in {} is no longer there", batch.folder));
@@ -275,54 +272,8 @@ impl Coordinating<'_> {
         }
     }
 
-    /// The batch that the run waits for, if it has nothing else to do.
-    fn idle_until(&self) -> Option<AbsentBatch> {
-        let absent = self.loop_end.batches.absent.lock().clone()?;
-        (absent.version == self.lease.record().reached_version() + 1).then_some(absent)
-    }
-
-    /// The iteration that waits for a client, if that is saved.
-    fn unanswered(&self) -> Option<Version> {
-        self.loop_end.turns.awaited().filter(|&iteration| iteration == self.lease.record().saved_version())
-    }
-
-    /// Whether the run lacks something of its own, for however long: an input to refresh, an answer's file, or the files to begin with.
-    fn awaits_mending(&self) -> bool {
-        self.loop_end.unrefreshed.lock().is_some()
-            || self.loop_end.turns.obstacle().is_some()
-            || (!self.loop_end.has_begun() && !self.loop_end.obstructed().is_empty())
-    }
-
-    /// Sends the run back to the queue when the scheduler asks, but only once this epoch has been of some use or can be of
-    /// none, or while its first still prepares. One that only waits for its stream or its client stays away until that has come.
-    async fn yield_reservation(&self) -> Outcome {
-        let before = self.lease.record().saved_version();
-        loop {
-            self.lease.reservation.told_to_yield().await;
-            let (record, executor) = (self.lease.record(), self.lease.service.executors.get(self.lease.fence));
-            let has_just_begun = record.epoch == 1 && executor.is_some_and(|it| !it.is_prepared());
-            if let Some(batch) = self.idle_until().filter(|_| record.missing.is_none()) {
-                let awaited = if batch.is_of_topic { "the next batch of" } else { "_SUCCESS in" };
-                let reason = format!("waiting for {awaited} {}; other runs have its memory meanwhile", batch.folder);
-                let reason =
-                    batch.unconfirmed.clone().map_or(Reason::new(Code::AwaitingBatch, reason), |(_, reason)| reason);
-                let _ = self.lease.write(|record| record.pause_until(batch.arrival(), reason.clone())).await;
-                return Outcome::Done;
-            } else if let Some(iteration) = self.unanswered().filter(|_| record.missing.is_none()) {
-                let _ = self.lease.write(|record| record.pause_for_answer(iteration)).await;
-                consider(&self.lease.service, &record.run.id);
-                return Outcome::Done;
-            } else if (has_just_begun || record.saved_version() > before || self.awaits_mending())
-                && record.missing.is_none()
-            {
-                if self.lease.write(RunRecord::go_back_to_queue).await.is_ok() {
-                    tracing::info!(run = record.run.id, "the run has had its turn, and goes back to the queue");
-                }
-                consider(&self.lease.service, &record.run.id);
-                return Outcome::Done;
-            }
-            sleep(REVIEW_GAP).await;
-        }
+    fn wait(&self) -> Wait {
+        Wait::of(self.lease, &self.loop_end)
     }
 
     /// Returns when a file of the checkpoint has gone missing, or has been found again; or when the `replay` lacks a

@@ -13,6 +13,8 @@ pub(crate) struct Hindrances {
     reported: BTreeMap<Rank, Hindrance>,
     /// The newest saved version, and when that was first seen.
     saved: Option<(Version, Instant)>,
+    /// When a worker last asked for more to read.
+    has_read_at: Option<Instant>,
 }
 
 impl Hindrances {
@@ -21,6 +23,15 @@ impl Hindrances {
             Some(hindrance) => self.reported.insert(reporter, hindrance),
             None => self.reported.remove(&reporter),
         };
+    }
+
+    pub fn note_reading(&mut self) {
+        self.has_read_at = Some(Instant::now());
+    }
+
+    /// Whether such a run only waits for an input, and its reading gets nowhere.
+    pub fn lacks_input(&mut self, saved: Version) -> bool {
+        self.worst(saved).is_some_and(|it| !it.is_pause) && self.has_read_at.is_none_or(|at| at.elapsed() >= STANDSTILL)
     }
 
     /// Why a run that has `saved` so many versions stands still, if it does.

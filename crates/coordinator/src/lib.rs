@@ -70,6 +70,7 @@ mod turns;
 mod unreadable;
 mod work_stealing;
 mod worker_group;
+mod yielding;
 
 use std::sync::Arc;
 

@@ -90,7 +90,7 @@ pub(crate) struct LoopEnd {
     doubts: Shared<BTreeMap<Version, (Rank, Doubt)>>,
     /// Why nothing can be saved, if that is so: for each worker that cannot store its files, and for the saver.
     obstacles: Mutex<BTreeMap<Option<Rank>, Reason>>,
-    hindrances: Mutex<Hindrances>,
+    pub(crate) hindrances: Mutex<Hindrances>,
     pub(crate) shortage: Mutex<Option<Shortage>>,
     /// Why nothing could be saved, if too many disks have stalled.
     pub(crate) stalled_disks: Mutex<Option<Reason>>,
@@ -452,6 +452,7 @@ impl Feedback for LoopEnd {
     }
 
     fn take_split(&self, stage: StageId, wave: usize, rank: Rank) -> Option<Piece> {
+        self.hindrances.lock().note_reading();
         self.split_pool.take(stage, wave, rank)
     }
 

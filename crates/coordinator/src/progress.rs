@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
-use baton_protocol::admission::{Horizon, Work};
+use baton_protocol::admission::{Capacity, Horizon, Work};
 use baton_runtime::Executor;
 use tokio::time::{Instant, sleep};
 
@@ -26,7 +26,7 @@ const ROUND_OF_MARKERS: Duration = Duration::from_millis(1);
 
 pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executor) -> Infallible {
     let (start, iterations, began) = (&executor.start, lease.record().last_version(), Instant::now());
-    let threads: usize = start.worker_group.iter().map(|member| member.threads).sum();
+    let capacity = Capacity::of(&start.worker_group);
     let guess = start.demand.work;
     // When the loop was seen to have moved, and the version that was then complete.
     let (mut moves, mut newest) = (VecDeque::new(), (began, start.first - 1));
@@ -49,8 +49,8 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
         }
         let preparing = if executor.is_prepared() { Duration::ZERO } else { guess.preparing };
         let work = Work {
-            preparing: preparing.max(newest.0.elapsed() * threads as u32 / STANDSTILL_DIVISOR),
-            iteration: executor.time_per_version().map_or(guess.iteration, |time| time * threads as u32),
+            preparing: preparing.max(capacity.work_in(newest.0.elapsed()) / STANDSTILL_DIVISOR),
+            iteration: executor.time_per_version().map_or(guess.iteration, |time| capacity.work_in(time)),
             ..guess.after(complete.saturating_sub(stretch_from), iterations.saturating_sub(complete))
         };
         lease.reservation.note_work(work);
@@ -67,7 +67,7 @@ pub(crate) async fn report(lease: &Lease, loop_end: &LoopEnd, executor: &Executo
 
         // The pace includes the waits for markers. But while other runs have the threads, it says little of what is to come.
         let at_pace = |iteration| Work { iteration, preparing: Duration::ZERO, ..work }.total();
-        let alone = work.time_on(threads) + at_pace(ROUND_OF_MARKERS);
+        let alone = capacity.time_for(work.total()) + at_pace(ROUND_OF_MARKERS);
         let oldest = moves.back().filter(|(_, version)| *version < newest.1);
         let time_left = match oldest.map(|(then, version)| at_pace(then.elapsed().div_f64((newest.1 - version) as f64)))
         {

@@ -2,12 +2,16 @@
 //!
 //! The worker that was asked coordinates, and nobody takes over from it. An epoch computes the whole answer before it sends a row, so
 //! an error of the query comes in place of all rows. An epoch that fails is followed by another, unless it has sent some.
+//!
+//! A query takes turns as a run does, but loses all its work by that, and so gives way only once. Once its answer is computed it only
+//! gives up its reservation: the rows are at rest, and spill when others need the memory.
 
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use baton_inputs::{Doubt, Verdict, inquire};
 use baton_protocol::{
     Fence, Rank,
+    admission::{Awaited, Capacity, Demand, Kind},
     checkpoint::Head,
     copies::Member,
     crashes::CrashLog,
@@ -21,7 +25,10 @@ use baton_scheduler::Reservation;
 use baton_submission::Submission;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
-use tokio::{sync::mpsc::Sender, time::sleep};
+use tokio::{
+    sync::mpsc::Sender,
+    time::{Instant, sleep},
+};
 
 use crate::{
     CoordinatorService, fallback,
@@ -47,6 +54,8 @@ enum Stop {
     Refused(Refusal),
     /// What this worker of the worker group has reported.
     Failed(Rank, RetryableFailure),
+    /// Another needs its place.
+    GaveWay,
 }
 
 /// A query that this worker is answering.
@@ -67,14 +76,14 @@ impl Answering<'_> {
     /// Returns once the client has been sent all rows. If this is dropped, the work ends on every worker.
     pub async fn run(mut self) -> Result<(), Refusal> {
         let Self { service, submission, .. } = self;
-        let (fleet, demand) = (&service.fleet, &submission.demand);
+        let (fleet, mut demand) = (&service.fleet, submission.demand.clone());
         let (mut placement, mut reservation) = (Vec::new(), None);
-        if demand.workers > 1 || !demand.is_brief() {
-            let admission = baton_scheduler::admit_unrecorded(fleet, &self.record, demand).await;
-            (placement, reservation) = (admission.0, Some(admission.1));
-        }
-        let (mut blocklist, mut failures) = (Blocklist::default(), 0);
+        let (mut blocklist, mut failures, mut admitted_at) = (Blocklist::default(), 0, Instant::now());
         loop {
+            if reservation.is_none() && (demand.workers > 1 || !self.is_brief()) {
+                let admission = baton_scheduler::admit_unrecorded(fleet, &self.record, &demand).await;
+                (placement, reservation, admitted_at) = (admission.0, Some(admission.1), Instant::now());
+            }
             self.record.epoch += 1;
             let worker_group = self.gather(&placement, &blocklist).await;
             placement = worker_group::names(&worker_group);
@@ -84,10 +93,20 @@ impl Answering<'_> {
 
             let mut has_sent = false;
             let (reporter, failure) =
-                match self.epoch(&worker_group, &blocklist, reservation.as_ref(), &mut has_sent).await {
+                match self.epoch(&worker_group, &blocklist, (&demand, reservation.as_ref()), &mut has_sent).await {
                     Ok(()) => return Ok(()),
                     Err(Stop::Refused(refusal)) => return Err(refusal),
                     Err(Stop::Failed(reporter, failure)) => (reporter, failure),
+                    Err(Stop::GaveWay) => {
+                        tracing::info!(
+                            query = self.record.run.id,
+                            "the query has had its turn, and goes back to the queue"
+                        );
+                        // Taken for brief, it would pass the one that it has made way for.
+                        demand.work.preparing += Capacity::of(&worker_group).work_in(admitted_at.elapsed());
+                        (demand.kind, reservation) = (Kind::RepeatedQuery, None);
+                        continue;
+                    }
                 };
             tracing::warn!(query = self.record.run.id, ?failure, has_sent, "the epoch ends early");
             blocklist.other_plans.add_earlier(service, &failure).await;
@@ -104,6 +123,10 @@ impl Answering<'_> {
                 failures += 1;
             }
         }
+    }
+
+    fn is_brief(&self) -> bool {
+        self.submission.demand.on(Capacity::of_fleet(&self.service.fleet.known())).is_brief
     }
 
     /// A worker that reaches no other does it all.
@@ -149,7 +172,7 @@ impl Answering<'_> {
         &self,
         worker_group: &[Member],
         blocklist: &Blocklist,
-        reservation: Option<&Reservation>,
+        (demand, reservation): (&Demand, Option<&Reservation>),
         has_sent: &mut bool,
     ) -> Result<(), Stop> {
         let Self { service, record, submission, .. } = self;
@@ -159,7 +182,7 @@ impl Answering<'_> {
         let _epoch = Epoch { service, fence, called: &called };
         let tracks_errors = record.tracks_errors || service.tuning.always_tracks_errors;
         let loop_end = Arc::new(LoopEnd::new(worker_group.len(), tracks_errors));
-        let divisor = if submission.demand.is_brief() { BRIEF_DIVISOR } else { 1 };
+        let divisor = if demand.kind == Kind::Query && self.is_brief() { BRIEF_DIVISOR } else { 1 };
         let backlog =
             || reservation.map_or_else(|| submission.demand.work.total(), |it| it.outlook().backlog) / divisor;
 
@@ -194,9 +217,29 @@ impl Answering<'_> {
                 pool,
             );
             loop_end.begin(&executor, &head, Replacements::default(), work);
-            self.within_time(compute(&executor, &loop_end)).await?;
+            let asked = async || match reservation {
+                Some(reservation) => reservation.told_to_yield().await,
+                None => std::future::pending().await,
+            };
+            tokio::select! {
+                biased;
+                computed = self.within_time(compute(&executor, &loop_end)) => computed?,
+                () = asked(), if demand.kind == Kind::Query => return Err(Stop::GaveWay),
+            }
             reservation.iter().for_each(|it| it.note_prepared());
-            self.send_rows(&executor, has_sent).await
+            let mut sending = pin!(self.send_rows(&executor, has_sent));
+            let make_way = async {
+                // Most answers have been sent by then, and the scheduler is spared a call.
+                sleep(HEARTBEAT_GAP).await;
+                reservation.iter().for_each(|it| it.note_awaited(Awaited::Reader));
+                asked().await;
+            };
+            tokio::select! {
+                biased;
+                sent = &mut sending => return sent,
+                () = make_way => reservation.iter().for_each(|it| it.give_back()),
+            }
+            sending.await
         };
         tokio::select! {
             biased;

@@ -36,6 +36,7 @@ mod lost_columns;
 mod metrics;
 mod outline;
 mod pages;
+mod places;
 mod progress_marks;
 mod provenance;
 mod query;

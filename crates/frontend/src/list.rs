@@ -45,7 +45,7 @@ impl Worker {
         deliveries::describe(&self.parts, &mut runs).await;
         runs.retain(|run| !query.active || run.is_active());
         runs.truncate(limit);
-        baton_scheduler::add_places(&self.parts.fleet, &mut runs).await;
+        self.add_places(&mut runs).await;
         Ok(runs)
     }
 

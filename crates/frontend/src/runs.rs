@@ -46,7 +46,7 @@ impl Worker {
                         .up_to(&visible);
                 status.lag_ms = record.lag_ms(self.parts.fleet.host.now_ms());
                 deliveries::describe_one(&self.parts, &mut status).await;
-                baton_scheduler::add_places(&self.parts.fleet, std::slice::from_mut(&mut status)).await;
+                self.add_places(std::slice::from_mut(&mut status)).await;
                 // This may last, if workers cannot reach each other. A follower is spared it, as it seldom does.
                 if status.phase == Phase::Queued && status.reason.is_none() {
                     status.explain(&Reason::new(Code::Starting, "looking for workers"));

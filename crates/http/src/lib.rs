@@ -5,9 +5,17 @@
 //! connection's slot as the extension `Arc<Slot>`, so that the routes can sign it in.
 
 mod dialled;
+mod patience;
 mod sites;
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -18,7 +26,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_host::{Slot, Socket};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -29,9 +37,9 @@ use hyper_util::{
 };
 use serde_json::json;
 use tokio::time::timeout;
-use tokio_io_timeout::TimeoutWriter;
 
-pub use crate::sites::Sites;
+use crate::patience::TimedSocket;
+pub use crate::{patience::Unrepeatable, sites::Sites};
 pub use dialled::check_dialled;
 
 /// How long a client may take over a request's head, which includes any idle time before it; over its body; and to take
@@ -69,18 +77,20 @@ impl Server {
     /// Answers the requests of one connection, until it is closed, times out or is evicted.
     pub async fn serve(self, socket: Socket, slot: Slot) {
         let (slot, routes) = (Arc::new(slot), TowerToHyperService::new(self.0));
+        let is_unrepeatable = Arc::new(AtomicBool::new(false));
         let service = service_fn(|mut request: hyper::Request<_>| {
             request.extensions_mut().insert(slot.clone());
-            routes.call(request)
+            let is_unrepeatable = is_unrepeatable.clone();
+            routes.call(request).inspect_ok(move |response| {
+                is_unrepeatable.store(response.extensions().get::<Unrepeatable>().is_some(), Relaxed)
+            })
         });
-        let mut socket = TimeoutWriter::new(socket);
-        socket.set_timeout(Some(TIMEOUT));
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(TIMEOUT)
             .max_buf_size(MAX_HEAD_BYTES)
             .max_header_size(MAX_HEAD_BYTES)
-            .serve_connection(TokioIo::new(Box::pin(socket)), service);
+            .serve_connection(TokioIo::new(TimedSocket::new(socket, is_unrepeatable.clone())), service);
         tokio::select! {
             biased;
             () = slot.evicted() => {}

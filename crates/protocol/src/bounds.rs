@@ -148,6 +148,7 @@ mod tests {
             read_as: Default::default(),
             sequence: MOST,
             orders: MOST,
+            notes: MOST,
             first_order: MOST,
             commands: vec![Some(MOST); 1 + crate::orders::RECENT_COMMANDS],
             phase: Phase::Cancelled,
@@ -179,7 +180,6 @@ mod tests {
             refreshes: Some(file),
             held: false,
             has_priority: true,
-            narrowed_to: Some(usize::MAX),
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {
                 time: std::time::Duration::MAX,

@@ -66,8 +66,15 @@ impl RunRecord {
         self.commands.push(command);
     }
 
-    /// Changes with every write but an order. So it shows that the coordinator is alive, whatever users do meanwhile.
+    /// Changes with every write but an order or a note. So it shows that the coordinator is alive, whatever others do meanwhile.
     pub fn renewals(&self) -> u64 {
-        self.sequence.wrapping_sub(self.orders)
+        self.sequence.wrapping_sub(self.orders).wrapping_sub(self.notes)
+    }
+
+    /// Counts the write by which `writer` puts this in the place of `old`, if it is a note.
+    pub fn count_note(&mut self, old: &Self, writer: &str) {
+        let is_anothers =
+            self.coordinator == old.coordinator && self.coordinator.as_ref().is_some_and(|it| it.name != writer);
+        self.notes = old.notes + u64::from(is_anothers && self.orders == old.orders);
     }
 }

@@ -34,8 +34,6 @@ use crate::{
 };
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-/// A run that was narrowed was expected to end long before this. After it the run may grow, if that repays.
-const NARROWED_MS: u64 = 120_000;
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +52,10 @@ pub struct RunRecord {
     pub sequence: u64,
     /// Counts what users have asked of this id. See [`RunStatus::orders`].
     pub orders: u64,
-    /// Which of those submitted this run.
+    /// Counts the other writes by which workers have only left a note for the coordinator. See [`Self::renewals`].
+    #[serde(default)]
+    pub notes: u64,
+    /// Which of the orders submitted this run.
     #[serde(default)]
     pub first_order: u64,
     /// The commands of the first of those and of the newest, if they named one. See [`crate::orders`].
@@ -77,9 +78,6 @@ pub struct RunRecord {
     pub workers: Vec<String>,
     /// Whether it has been admitted, and has not given its turn up since.
     pub has_reservation: bool,
-    /// How many workers it was admitted on, if a crowded fleet has given it fewer than it asks for.
-    #[serde(default)]
-    pub narrowed_to: Option<usize>,
     /// Where its shards are.
     pub layout: Layout,
     /// What is saved.
@@ -248,6 +246,7 @@ impl RunRecord {
             read_as: Default::default(),
             sequence: deleted.map_or(0, |old| old.sequence),
             orders,
+            notes: 0,
             first_order: orders,
             commands: deleted.map_or_else(Vec::new, |old| old.commands.clone()),
             phase: Phase::Queued,
@@ -258,7 +257,6 @@ impl RunRecord {
             coordinator: None,
             workers: Vec::new(),
             has_reservation: false,
-            narrowed_to: None,
             layout: Layout::default(),
             saved: None,
             oldest: None,
@@ -369,12 +367,6 @@ impl RunRecord {
     /// Whether it must wait for its turn. One that has had a retryable failure has not lost its reservation.
     pub fn needs_admission(&self) -> bool {
         !self.is_stopped() && self.missing.is_none() && !self.has_reservation
-    }
-
-    /// How many workers it should have now, if it `asks` for so many.
-    pub fn workers_wanted(&self, asks: usize, now_ms: u64) -> usize {
-        let is_young = self.began_at_ms.is_none_or(|began_ms| now_ms < began_ms + NARROWED_MS);
-        self.narrowed_to.filter(|_| is_young).unwrap_or(asks)
     }
 
     /// Ends the epoch, so that another run can have its memory.
@@ -602,6 +594,19 @@ pub(crate) mod tests {
         assert!(ordered(None, Some(0)).has_gist_of(&ordered(None, Some(0))));
         assert!(!ordered(None, Some(0)).has_gist_of(&ordered(None, Some(1))));
         assert!(!ordered(Some(1), None).has_gist_of(&ordered(Some(2), None)));
+    }
+
+    #[test]
+    fn only_the_coordinators_own_writes_show_that_it_is_alive() {
+        let is_renewed = |writer, change: fn(&mut RunRecord)| {
+            let old = led_under(7);
+            let mut new = RunRecord { sequence: old.sequence + 1, ..old.clone() };
+            change(&mut new);
+            new.count_note(&old, writer);
+            new.renewals() != old.renewals()
+        };
+        assert!(is_renewed("a", |_| {}) && is_renewed("b", |it| it.coordinator = None));
+        assert!(!is_renewed("b", |_| {}) && !is_renewed("b", |it| it.orders += 1));
     }
 
     #[test]

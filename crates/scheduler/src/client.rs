@@ -55,22 +55,27 @@ async fn ask_for_queue(fleet: &Fleet, id: Option<&str>) -> (BTreeMap<String, Pla
 /// Tells those that are queued their places. No record has them, as one admission would change them all. While too few
 /// disks answer they are shown as paused, like the runs before them, also if their turn has just come. The scheduler keeps
 /// their places.
-pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) {
+///
+/// Gives the runs that their reasons end with, by the ids of those that wait. See [`Place::behind`].
+pub async fn add_places(fleet: &Fleet, statuses: &mut [RunStatus]) -> BTreeMap<String, String> {
+    let mut ahead = BTreeMap::new();
     let queued: Vec<_> = statuses.iter_mut().filter(|status| status.phase == Phase::Queued).collect();
     let (mut places, lack_of_disks) = match &queued[..] {
-        [] => return,
+        [] => return ahead,
         [only] => ask_for_queue(fleet, Some(&only.id)).await,
         _ => ask_for_queue(fleet, None).await,
     };
     for status in queued {
         if let Some(lack) = &lack_of_disks {
             status.pause_for(lack);
-        } else if let Some(Place { place, reason, work, ends_in, .. }) = places.remove(&status.id) {
+        } else if let Some(Place { id, place, reason, behind, work, ends_in }) = places.remove(&status.id) {
+            ahead.extend(behind.map(|behind| (id, behind)));
             status.place = Some(place);
             status.explain(&Reason::new(Code::Queued, reason));
             status.expected_end_ms = work.end_ms(fleet.host.now_ms(), ends_in);
         }
     }
+    ahead
 }
 
 /// Takes a run out of the queue that a user has just stopped, or its turn would come and hold up the others. The

@@ -7,7 +7,7 @@ use baton_cluster::{Fleet, Registry};
 use baton_host::Shared;
 use baton_protocol::{
     Epoch,
-    admission::{Application, Demand, Outlook, Placement, RENEWAL_GAP, RETRY_GAP, Standing, Verdict, Work},
+    admission::{Application, Awaited, Demand, Outlook, Placement, RENEWAL_GAP, RETRY_GAP, Standing, Verdict, Work},
     record::RunRecord,
     view::Phase,
 };
@@ -90,6 +90,9 @@ pub struct Reservation(Arc<Shared<Lease>>);
 struct Lease {
     application: Application,
     is_given_back: bool,
+    is_handed_on: bool,
+    /// The epoch for which the run has left the queue.
+    admitted_in: Option<Epoch>,
     /// As the scheduler last said.
     outlook: Outlook,
 }
@@ -97,10 +100,17 @@ struct Lease {
 impl Reservation {
     /// Keeps the reservation for the epoch that `record` is about to be followed by.
     pub fn keep(fleet: &Arc<Fleet>, record: &RunRecord, demand: &Demand, placement: Placement) -> Self {
-        let standing = Standing::Running { placement, is_prepared: false };
+        let standing = Standing::Running { placement, is_prepared: false, awaits: Awaited::Processor };
         let application = application(fleet, record, record.epoch + 1, demand, standing);
         let outlook = Outlook { admitted: 1, backlog: demand.ranked_work(), ..Outlook::default() };
-        let lease = Arc::new(Shared::new(Lease { application, is_given_back: false, outlook }));
+        let admitted_in = (!record.has_reservation).then_some(application.epoch);
+        let lease = Arc::new(Shared::new(Lease {
+            application,
+            is_given_back: false,
+            is_handed_on: false,
+            admitted_in,
+            outlook,
+        }));
         fleet.host.spawn(renew(fleet.clone(), lease.clone()));
         Self(lease)
     }
@@ -109,7 +119,8 @@ impl Reservation {
     pub fn begin(&self, epoch: Epoch, placement: Placement) {
         self.0.update(|lease| {
             lease.application.epoch = epoch;
-            lease.application.standing = Standing::Running { placement, is_prepared: false };
+            lease.application.standing =
+                Standing::Running { placement, is_prepared: false, awaits: Awaited::Processor };
         });
     }
 
@@ -120,6 +131,25 @@ impl Reservation {
                 *is_prepared = true;
             }
         });
+    }
+
+    /// Tells the scheduler what the run needs in order to get on.
+    pub fn note_awaited(&self, awaited: Awaited) {
+        self.0.update(|lease| {
+            if let Standing::Running { awaits, .. } = &mut lease.application.standing {
+                *awaits = awaited;
+            }
+        });
+    }
+
+    /// Another worker is to go on with the run. So the reservation is not given back, and runs out unless that one renews it.
+    pub fn hand_on(&self) {
+        self.0.update(|lease| lease.is_handed_on = true);
+    }
+
+    /// Whether this is the epoch for which the run has left the queue.
+    pub fn is_new(&self) -> bool {
+        self.0.peek(|lease| lease.admitted_in == Some(lease.application.epoch))
     }
 
     /// Tells the scheduler what the run has left to do.
@@ -154,11 +184,16 @@ impl Reservation {
     pub async fn told_to_yield(&self) {
         self.0.until(|lease| lease.outlook.must_yield).await;
     }
+
+    /// From now on the scheduler no longer counts the run.
+    pub fn give_back(&self) {
+        self.0.update(|lease| lease.is_given_back = true);
+    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.0.update(|lease| lease.is_given_back = true);
+        self.give_back();
     }
 }
 
@@ -168,7 +203,9 @@ async fn renew(fleet: Arc<Fleet>, lease: Arc<Shared<Lease>>) {
     loop {
         let (application, is_given_back) = lease.peek(|lease| (lease.application.clone(), lease.is_given_back));
         if is_given_back && told.as_ref().is_none_or(|told| !is_news(told, &application)) {
-            ask_scheduler(&fleet, &Request::Leave { run: application.run, epoch: application.epoch }).await;
+            if !lease.peek(|lease| lease.is_handed_on) {
+                ask_scheduler(&fleet, &Request::Leave { run: application.run, epoch: application.epoch }).await;
+            }
             return;
         }
         let verdict = apply(&fleet, application.clone()).await;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use baton_plan::{Graph, Role, Scope, Sizing, Strategy};
 use baton_protocol::{
     Digest, ENDLESS,
-    admission::{Demand, Horizon, Work},
+    admission::{Demand, Horizon, Kind, Work},
     copies::{DURABLE_COPIES, Member},
     view::Submit,
 };
@@ -34,7 +34,7 @@ pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, membe
         work: summary.work,
         has_priority: false,
         measured_bytes: None,
-        may_narrow: request.workers.is_none(),
+        kind: Kind::Run,
     };
     suited_to(members, request, demand)
 }
@@ -51,7 +51,7 @@ pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members
         work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
         has_priority: false,
         measured_bytes: None,
-        may_narrow: request.workers.is_none(),
+        kind: Kind::Run,
     };
     suited_to(members, request, demand)
 }

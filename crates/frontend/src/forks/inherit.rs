@@ -125,12 +125,11 @@ impl Worker {
             // The functions below read these, each with the files that it names.
             saved: _, oldest: _, batches: _, amendments: _, answers: _, refreshes: _,
             // The history of its id, and how it has fared.
-            read_as: _, sequence: _, orders: _, first_order: _, commands: _, phase: _, reason: _, error_file: _,
+            read_as: _, sequence: _, orders: _, notes: _, first_order: _, commands: _, phase: _, reason: _, error_file: _,
             retry_status: _, held: _, has_priority: _, halt: _, usage: _, suspicion: _, pause: _, may_be_slow: _,
             missing: _, replay_error: _, replay_reason: _, began_at_ms: _, ended_at_ms: _, expected_end_ms: _,
             restored_at: _, finish: _, marked_in: _, marks_known_to: _, deleted_at_ms: _,
             // Its workers and its plan, which change no row.
-            narrowed_to: _,
             epoch: _, coordinator: _, workers: _, has_reservation: _, layout: _, needed_bytes: _, all_rule_columns: _,
             all_tie_breakers: _, must_not_fetch: _, tracks_errors: _, replans: _,
         } = &parent.record;

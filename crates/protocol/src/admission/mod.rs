@@ -7,10 +7,10 @@
 //! runs' records tell it whom to wait for (`reconciliation`). Two
 //! schedulers at once admit too much, which costs time and nothing else.
 //!
-//! All runs are in one order, by their **backlogs** (`queue`). Memory decides which are admitted (`pass`), and for
-//! wide ones also how many there are (`crowding`). The workers give their threads and their network to the admitted ones in that same order.
+//! All runs are in one order, by their **backlogs** (`queue`). Memory decides which are admitted (`pass`), and whatever has some
+//! takes turns (`turns`). The workers give their threads and their network to the admitted ones in that same order.
 
-mod crowding;
+mod fit;
 mod occupancy;
 mod pass;
 mod placements;
@@ -22,6 +22,7 @@ mod scheduler;
 mod speed_probes;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod work;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    fit::{Capacity, Fit},
     placements::WorkerRing,
     scheduler::Scheduler,
     work::{Horizon, Work},
@@ -46,7 +48,6 @@ pub const CHOOSY_FROM_WORKERS: usize = 16;
 
 /// A run with priority ranks as if it had this part of its work left. So even a giant goes before all but the shortest runs.
 const PRIORITY_DIVISOR: u32 = 1000;
-const BRIEF_TIME: Duration = Duration::from_secs(3);
 
 /// What a run needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,20 +71,27 @@ pub struct Demand {
     /// Whether an admin has let it go before other runs.
     #[serde(default)]
     pub has_priority: bool,
-    /// Whether it may get [fewer workers](Self::width_in_a_crowd). It may not if somebody has chosen their number.
+    /// See there.
     #[serde(default)]
-    pub may_narrow: bool,
+    pub kind: Kind,
+}
+
+/// What asks for a place, and so what it loses when it gives that up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// It goes on from its last saved version.
+    #[default]
+    Run,
+    /// It begins again, unless its answer is computed.
+    Query,
+    /// It has begun again once, and now keeps its place until its answer is computed.
+    RepeatedQuery,
 }
 
 impl Demand {
     /// The work that its place among the runs goes by.
     pub fn ranked_work(&self) -> Duration {
         if self.has_priority { self.work.total() / PRIORITY_DIVISOR } else { self.work.total() }
-    }
-
-    /// Whether it is expected to be over in a few seconds.
-    pub fn is_brief(&self) -> bool {
-        self.work.after(0, self.work.iterations).ends_within(self.workers, BRIEF_TIME)
     }
 }
 
@@ -116,7 +124,28 @@ pub enum Standing {
         placement: Placement,
         /// Whether its tables are made.
         is_prepared: bool,
+        /// See there.
+        #[serde(default)]
+        awaits: Awaited,
     },
+}
+
+/// What an admitted run needs in order to get on. With anything but the first it has no use for its workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// Only its workers' time.
+    #[default]
+    Processor,
+    /// Bytes of an input, of which none have come for a while.
+    Store,
+    /// Its stream's next batch.
+    Batch,
+    /// Its client's answer.
+    Client,
+    /// Someone to read the query's answer.
+    Reader,
+    /// Something of its own that is lost: an input to refresh, an answer's file, or the files to begin with.
+    Mending,
 }
 
 /// The answer to an [`Application`].
@@ -157,6 +186,9 @@ pub struct Place {
     pub place: usize,
     /// What it is waiting for, in words for its analyst.
     pub reason: String,
+    /// The id of the run that the reason ends with. Not everyone who may read the reason may know of that run.
+    #[serde(default)]
+    pub behind: Option<String>,
     /// What it has to do.
     pub work: Work,
     /// How long it is expected to wait and then to take.
@@ -170,7 +202,7 @@ pub struct Policy {
     pub large_runs: Option<usize>,
     /// For that limit, a run is large if its tables take more than this.
     pub small_bytes: u64,
-    /// After this long a run must give its memory to one that has waited as long.
+    /// After this long a run must give its memory to one that has waited as long. One that is dear to begin again gets longer.
     pub turn: Duration,
 }
 

@@ -10,11 +10,11 @@ use std::{
 };
 
 use super::{
-    Demand, Placement, Scheduler,
-    crowding::Crowd,
+    Capacity, Demand, Placement, Scheduler,
     occupancy::{Choice, Occupancy, cache_keys},
     queue::{Obstacle, note_backlogs},
     run::{Reservation, Run, State, Wait},
+    turns::patience,
 };
 use crate::{checkpoint::RunKey, copies::Member};
 
@@ -26,17 +26,20 @@ impl Scheduler {
     pub fn admit(&mut self, now: Duration, members: &[Member], absent: &BTreeSet<String>) {
         note_backlogs(self.runs.values_mut());
         self.promise.take_if(|(key, _)| self.runs.get(key).is_none_or(|run| run.reservation().is_some()));
+        let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
         let mut order = Vec::from_iter(self.runs.keys().cloned());
         order.sort_by_cached_key(|key| {
-            (!self.goes_first(now, key), !self.is_promised(key), self.runs[key].backlog, self.runs[key].arrived)
+            (
+                !self.goes_first(now, key, occupancy.fleet),
+                !self.is_promised(key),
+                self.runs[key].backlog,
+                self.runs[key].arrived,
+            )
         });
-
-        let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
         order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
         self.take_back_an_admission(&occupancy);
 
-        let (mut place, mut queue_time, mut crowd_time) = (0, Duration::ZERO, Duration::ZERO);
-        let mut crowd = self.crowd(now, members);
+        let (mut place, mut queue_time) = (0, Duration::ZERO);
         // An analyst may have hundreds of runs waiting. Once one lacks room, those that are no smaller are not tried.
         let mut refused = BTreeMap::<(String, usize), (u64, Placement)>::new();
         for key in order {
@@ -45,7 +48,7 @@ impl Scheduler {
             let like = refused.get(&kind).filter(|(bytes, _)| *bytes <= demand.bytes && !self.is_promised(&key));
             let (placement, obstacle) = match like {
                 Some((_, placement)) => (placement.clone(), None),
-                None => match self.try_to_admit(now, &key, members, &mut crowd, &mut occupancy) {
+                None => match self.try_to_admit(now, &key, &mut occupancy) {
                     Ok(()) => continue,
                     Err(refusal) => refusal,
                 },
@@ -55,8 +58,6 @@ impl Scheduler {
             if obstacle.is_none() {
                 (ends_in, queue_time) = (ends_in + queue_time, queue_time + own_time);
                 refused.entry(kind).or_insert((demand.bytes, placement));
-            } else if obstacle == Some(Obstacle::Crowd) {
-                (ends_in, crowd_time) = (ends_in + crowd_time, crowd_time + demand.work.time_on(members.len()));
             }
             place += 1;
             let wait = Wait { place, obstacle: obstacle.unwrap_or(shortage), ends_in };
@@ -64,7 +65,7 @@ impl Scheduler {
         }
         if self.promise.is_none() && self.runs.values().any(Run::lacks_room) {
             // One that waits for tables keeps its place in line, as it may lack room by the time they are made.
-            let next = self.runs.iter().filter(|(_, run)| run.wait().is_some_and(|it| it.obstacle != Obstacle::Crowd));
+            let next = self.runs.iter().filter(|(_, run)| run.wait().is_some());
             self.promise =
                 next.min_by_key(|(_, run)| (run.in_line_since, run.arrived)).map(|(key, _)| (key.clone(), now));
         }
@@ -73,16 +74,17 @@ impl Scheduler {
     /// Where a run would go if it applied now. Nothing is reserved. In a rush that is not told, as others will have come
     /// first, and the workers have better things to do than to plan for it in vain.
     pub fn foresee(&self, demand: &Demand, members: &[Member], absent: &BTreeSet<String>) -> Placement {
-        if self.runs.values().filter(|run| run.demand.is_brief()).count() > members.len() {
+        let fleet = Capacity::of_fleet(members);
+        if self.runs.values().filter(|run| run.demand.on(fleet).is_brief).count() > members.len() {
             return Placement::new();
         }
         let mut occupancy = Occupancy::new(members, absent, &self.speed_probes.slowness(members), self.policy);
-        for run in self.runs.values() {
-            if let Some(Reservation { placement, coordinator, .. }) = run.reservation() {
-                occupancy.reserve(&run.demand, placement, coordinator, false);
+        for (key, run) in &self.runs {
+            if let Some(reservation) = run.reservation() {
+                occupancy.reserve(key, &run.demand, reservation, false);
             }
         }
-        let choice = occupancy.choose(demand, demand.workers, &self.readers, |key| self.cached.contains_key(key));
+        let choice = occupancy.choose(demand, &self.readers, |key| self.cached.contains_key(key));
         if choice.lacks_room { Placement::new() } else { choice.placement }
     }
 
@@ -90,10 +92,10 @@ impl Scheduler {
         self.promise.as_ref().is_some_and(|(promised, _)| promised == key)
     }
 
-    fn goes_first(&self, now: Duration, key: &RunKey) -> bool {
+    fn goes_first(&self, now: Duration, key: &RunKey, fleet: Capacity) -> bool {
         let (run, turn) = (&self.runs[key], self.policy.turn);
         let is_overdue = self.promise.as_ref().is_some_and(|(_, since)| now >= *since + TURNS_TO_GIVE_WAY * turn);
-        run.reservation().is_none() && run.patience(turn) < turn && (run.demand.has_priority || !is_overdue)
+        run.reservation().is_none() && (run.demand.has_priority || (run.demand.on(fleet).is_brief && !is_overdue))
     }
 
     /// Gives whether the run is admitted.
@@ -105,23 +107,12 @@ impl Scheduler {
             reservation.asked_at = None;
         }
         if !reservation.has_overstayed(now, self.policy.turn) {
-            let has_passed = self.promise.as_ref().is_some_and(|(_, since)| reservation.since > *since);
-            reservation.delay = occupancy.reserve(demand, &reservation.placement, &reservation.coordinator, has_passed);
+            // One with priority will not make way either.
+            let has_passed =
+                self.promise.as_ref().is_some_and(|(_, since)| reservation.since > *since || demand.has_priority);
+            reservation.delay = occupancy.reserve(key, demand, reservation, has_passed);
         }
         true
-    }
-
-    /// Another scheduler may have let a large run begin beside one that has the room, and both would spill. Only a run that has
-    /// yet to prepare for the first time goes back, so none does twice, and none while it recovers.
-    fn take_back_an_admission(&mut self, occupancy: &Occupancy) {
-        let is_surplus = |run: &Run| {
-            let reservation = run.reservation().filter(|it| run.epoch == 1 && it.prepared_at.is_none());
-            reservation.is_some_and(|it| occupancy.is_overbooked(&run.demand, &it.placement))
-        };
-        let last = self.runs.values_mut().filter(|run| is_surplus(run)).max_by_key(|run| run.arrived);
-        if let Some(Run { state: State::Admitted(reservation), .. }) = last {
-            reservation.must_yield = true;
-        }
     }
 
     /// Or gives where the run would go, and what it waits for if that is not room.
@@ -129,43 +120,42 @@ impl Scheduler {
         &mut self,
         now: Duration,
         key: &RunKey,
-        members: &[Member],
-        crowd: &mut Crowd,
         occupancy: &mut Occupancy,
     ) -> Result<(), (Placement, Option<Obstacle>)> {
-        // Any placement of its width will do to say how long it takes.
-        let some = |width| Vec::from_iter(members.iter().take(width).map(|it| it.name.clone()));
-        let width = self.width_for(now, key, crowd).map_err(|width| (some(width), Some(Obstacle::Crowd)))?;
-        let run @ Run { demand, from, arrived, .. } = &self.runs[key];
+        let &Run { ref demand, ref from, arrived, epoch, .. } = &self.runs[key];
         let Choice { placement, lacks_room, is_large } =
-            occupancy.choose(demand, width, &self.readers, |key| self.cached.contains_key(key));
+            occupancy.choose(demand, &self.readers, |key| self.cached.contains_key(key));
         if is_large && self.reconciliation.is_under_way(now) {
             return Err((placement, Some(Obstacle::NewScheduler)));
+        } else if lacks_room && self.is_kept_out(now, demand, &placement, occupancy) {
+            // Room that was kept for it would be of no use to anyone.
+            self.promise.take_if(|(promised, _)| promised == key);
+            self.runs.get_mut(key).expect("it waits").in_line_since = now;
+            return Err((placement, None));
         } else if lacks_room {
             if self.is_promised(key) || demand.has_priority {
                 occupancy.promise(demand, &placement);
             }
-            if (self.is_promised(key) || self.goes_first(now, key)) && now >= *arrived + run.patience(self.policy.turn)
-            {
-                let has_priority = demand.has_priority;
-                self.ask_to_yield(now, &placement, has_priority);
+            let is_next = self.is_promised(key) || self.goes_first(now, key, occupancy.fleet);
+            if is_next && now >= arrived + patience(demand, demand.on(occupancy.fleet), self.policy.turn) {
+                self.ask_to_yield(now, key, &placement, occupancy);
             }
             return Err((placement, None));
         }
         // One that only waits for the tables keeps its room, or all that want them would choose this one placement.
         let coordinator = occupancy.coordinator_for(demand, &placement, from);
         let has_passed = self.promise.is_some() && !self.is_promised(key);
-        let delay = occupancy.reserve(demand, &placement, &coordinator, has_passed);
-        if let Some(preparer) = self.preparer(now, key, &placement) {
-            return Err((placement, Some(Obstacle::Preparing(preparer))));
+        let mut reservation =
+            Reservation { admitted_in: Some(epoch), ..Reservation::new(now, demand, placement, coordinator) };
+        reservation.delay = occupancy.reserve(key, demand, &reservation, has_passed);
+        if let Some(preparer) = self.preparer(now, key, &reservation.placement) {
+            return Err((reservation.placement, Some(Obstacle::Preparing(preparer))));
         }
-        let reservation = Reservation { delay, ..Reservation::new(now, demand, placement, coordinator) };
         if self.is_promised(key) {
             let analyst = demand.analyst.clone();
             self.runs.values_mut().filter(|run| run.demand.analyst == analyst).for_each(|run| run.in_line_since = now);
             self.promise = None;
         }
-        self.join_crowd(now, key, reservation.placement.len(), crowd);
         self.runs.get_mut(key).expect("it waits").state = State::Admitted(reservation);
         Ok(())
     }
@@ -184,27 +174,5 @@ impl Scheduler {
         let (key, _) = alike.find(|(_, run)| run.reservation().is_some_and(prepares))?;
         let [_, tables] = cache_keys(demand, placement);
         (!self.cached.contains_key(&tables)).then(|| key.id.clone())
-    }
-
-    /// Picks the largest run on any of these workers that has had its turn, and of equals the one that has sat longest.
-    /// Those that have overstayed are still asked, but no longer counted on. One with priority yields only to another.
-    fn ask_to_yield(&mut self, now: Duration, placement: &[String], has_priority: bool) {
-        let turn = self.policy.turn;
-        let reservations = self.runs.values_mut().filter_map(|run| match &mut run.state {
-            State::Admitted(reservation) => Some((&run.demand, reservation)),
-            State::Waiting(_) => None,
-        });
-        let in_the_way = reservations.filter(|(demand, it)| {
-            it.has_had_its_turn(now, turn, demand.work)
-                && it.placement.iter().any(|name| placement.binary_search(name).is_ok())
-        });
-        let (overstayed, others): (Vec<_>, Vec<_>) = in_the_way.partition(|(_, it)| it.has_overstayed(now, turn));
-        let largest = others.into_iter().min_by_key(|(demand, it)| (demand.bytes.leading_zeros(), it.since));
-        // A smaller one would yield in vain.
-        let largest = largest.filter(|(demand, _)| has_priority || !demand.has_priority);
-        for (_, reservation) in overstayed.into_iter().chain(largest) {
-            reservation.must_yield = true;
-            reservation.asked_at.get_or_insert(now);
-        }
     }
 }

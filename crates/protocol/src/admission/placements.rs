@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{CHOOSY_FROM_WORKERS, Demand};
+use super::{CHOOSY_FROM_WORKERS, Capacity, Demand};
 use crate::{Digest, copies::Member};
 
 /// In a smaller fleet no run is kept to one machine.
@@ -21,17 +21,21 @@ impl Demand {
     /// The same, with up to half of its workers given up, if it is then kept to one machine.
     pub fn narrowed(self, members: &[Member]) -> Self {
         let workers = machine_width(members).filter(|&width| (width..=2 * width).contains(&self.workers));
-        workers.map(|workers| Self { workers, ..self.clone() }).filter(Self::is_brief).unwrap_or(self)
+        workers
+            .map(|workers| Self { workers, ..self.clone() })
+            .filter(|it| it.suits_one_machine(members))
+            .unwrap_or(self)
     }
 
     /// Whether its workers should all be on one machine.
     pub fn suits_one_machine(&self, members: &[Member]) -> bool {
-        self.is_brief() && machine_width(members).is_some_and(|width| self.workers <= width)
+        self.on(Capacity::of_fleet(members)).is_brief
+            && machine_width(members).is_some_and(|width| self.workers <= width)
     }
 }
 
 /// How many workers most machines have at least, if the fleet is large and that is several.
-pub(super) fn machine_width(members: &[Member]) -> Option<usize> {
+fn machine_width(members: &[Member]) -> Option<usize> {
     let mut counts = BTreeMap::<_, usize>::new();
     members.iter().filter(|it| !it.has_left()).for_each(|it| *counts.entry(&it.machine).or_default() += 1);
     let mut counts = Vec::from_iter(counts.into_values());

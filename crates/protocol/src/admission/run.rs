@@ -2,17 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Demand, Horizon, Placement, Work, occupancy::cache_keys, queue::Obstacle};
+use super::{Awaited, Demand, Placement, occupancy::cache_keys, queue::Obstacle};
 use crate::{Digest, Epoch};
-
-/// A run need not yield until it has run this many times as long as it prepared, as it may have to prepare again.
-const WORTH_PREPARING: u32 = 4;
-/// A run that has less than a turn's work left may stay for so many, as it would come back to nothing.
-const TURNS_TO_END: u32 = 3;
-/// A run yields only once it has saved something. One that has not, after so many turns, is no longer waited for.
-const TURNS_TO_OVERSTAY: u32 = 10;
-/// A run is brief if it takes less than this part of a turn.
-const BRIEF_DIVISOR: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Run {
@@ -49,7 +40,13 @@ pub(super) struct Reservation {
     pub coordinator: String,
     pub cache_keys: [Digest; 2],
     pub since: Duration,
+    /// The epoch that this scheduler has let begin.
+    pub admitted_in: Option<Epoch>,
+    /// The work before its loop, as guessed when it came.
+    pub preparing: Duration,
     pub prepared_at: Option<Duration>,
+    pub awaits: Awaited,
+    pub awaits_since: Duration,
     /// See [`Outlook::delay`](super::Outlook::delay).
     pub delay: Duration,
     pub must_yield: bool,
@@ -64,18 +61,6 @@ impl Run {
 
     pub fn wait(&self) -> Option<&Wait> {
         if let State::Waiting(wait) = &self.state { wait.as_ref() } else { None }
-    }
-
-    /// How long it waits for room before another must yield: a turn, or less if it is brief. A stream never is. One with priority does not wait.
-    pub fn patience(&self, turn: Duration) -> Duration {
-        let Demand { work, workers, has_priority, .. } = &self.demand;
-        if *has_priority {
-            Duration::ZERO
-        } else if work.horizon == Horizon::Batch {
-            turn
-        } else {
-            turn.min(work.time_on(*workers) * BRIEF_DIVISOR)
-        }
     }
 
     pub fn lacks_room(&self) -> bool {
@@ -95,22 +80,14 @@ impl Reservation {
             placement,
             coordinator,
             since: now,
+            admitted_in: None,
+            preparing: demand.work.preparing,
             prepared_at: None,
+            awaits: Awaited::Processor,
+            awaits_since: now,
             delay: Duration::ZERO,
             must_yield: false,
             asked_at: None,
         }
-    }
-
-    /// Whether it has long been unable to yield: in its first epoch, or in a later one that gets nowhere.
-    pub fn has_overstayed(&self, now: Duration, turn: Duration) -> bool {
-        let since = if self.prepared_at.is_none() { Some(self.since) } else { self.asked_at };
-        since.is_some_and(|since| now >= since + TURNS_TO_OVERSTAY * turn)
-    }
-
-    pub fn has_had_its_turn(&self, now: Duration, turn: Duration, work: Work) -> bool {
-        let is_about_to_end = work.horizon == Horizon::LastIteration && work.time_on(self.placement.len()) < turn;
-        let turn = if is_about_to_end { TURNS_TO_END * turn } else { turn };
-        self.prepared_at.is_some_and(|at| now >= at + turn.max(WORTH_PREPARING * (at - self.since)))
     }
 }

@@ -32,8 +32,6 @@ pub struct Scheduler {
     pub(super) readers: Readers,
     /// The [`Demand::measured_bytes`] of the last run with these tables, data and width.
     sizes: BTreeMap<(Digest, Digest, usize), u64>,
-    /// Until when wide runs are [narrowed](super::crowding).
-    pub(super) crowded_until: Duration,
     pub(super) reconciliation: Reconciliation,
     pub(super) speed_probes: SpeedProbes,
 }
@@ -41,8 +39,8 @@ pub struct Scheduler {
 impl Scheduler {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
-        let (runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes) = Default::default();
-        Self { policy, runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes }
+        let (runs, promise, cached, readers, sizes, reconciliation, speed_probes) = Default::default();
+        Self { policy, runs, promise, cached, readers, sizes, reconciliation, speed_probes }
     }
 
     /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.
@@ -74,13 +72,16 @@ impl Scheduler {
                 times = (now.saturating_sub(waited), now.saturating_sub(waited));
                 (State::Waiting(None), true)
             }
-            (Standing::Running { placement, is_prepared }, known) => {
+            (Standing::Running { placement, is_prepared, awaits }, known) => {
                 let mut reservation = Reservation::new(now, &demand, placement, from.clone());
                 if let Some((_, State::Admitted(old))) = known {
                     let Reservation { placement, coordinator, cache_keys, .. } = reservation;
                     reservation = Reservation { placement, coordinator, cache_keys, ..old };
                 }
                 reservation.prepared_at = reservation.prepared_at.or(is_prepared.then_some(now));
+                if awaits != reservation.awaits {
+                    (reservation.awaits, reservation.awaits_since) = (awaits, now);
+                }
                 if is_prepared {
                     self.readers.note(demand.data, &reservation.placement);
                 }
@@ -154,7 +155,8 @@ impl Scheduler {
     pub fn queue(&self, id: Option<&str>) -> impl Iterator<Item = Place> {
         self.runs.iter().filter(move |(key, _)| id.is_none_or(|id| key.id == id)).filter_map(|(key, run)| {
             let &Wait { place, ref obstacle, ends_in } = run.wait()?;
-            Some(Place { id: key.id.clone(), place, reason: obstacle.describe(place), work: run.demand.work, ends_in })
+            let (reason, behind) = obstacle.describe(place, &self.runs);
+            Some(Place { id: key.id.clone(), place, reason, behind, work: run.demand.work, ends_in })
         })
     }
 

@@ -1,3 +1,5 @@
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
@@ -21,11 +23,13 @@ struct Hall {
     prepares_at_once: bool,
     /// Of the runs that are submitted.
     horizon: Horizon,
-    may_narrow: bool,
+    kind: Kind,
+    /// The most of their work that comes before the loop.
+    preparing: Duration,
     /// What must hold after every step.
     check: fn(&Hall),
     yields: usize,
-    /// The run that does not yield when it is asked to.
+    /// The run that does not yield when it is asked to, or `*` for all.
     stuck: &'static str,
 }
 
@@ -56,7 +60,8 @@ impl Hall {
             catalog: BTreeSet::new(),
             prepares_at_once: true,
             horizon: Horizon::LastIteration,
-            may_narrow: false,
+            kind: Kind::Run,
+            preparing: Duration::from_secs(10),
             check: |_| {},
             yields: 0,
             stuck: "",
@@ -67,7 +72,8 @@ impl Hall {
     fn submit(&mut self, id: &str, data: u128, mib_each: u64, workers: usize) {
         let (data, bytes) = (Digest(data), mib_each * MIB * workers as u64);
         let half = Duration::from_millis(500) * (bytes / MIB) as u32;
-        let work = Work { preparing: half, iteration: half, iterations: 1, horizon: self.horizon };
+        let preparing = half.min(self.preparing);
+        let work = Work { preparing, iteration: 2 * half - preparing, iterations: 1, horizon: self.horizon };
         let demand = Demand {
             analyst: id[..1].into(),
             data,
@@ -77,7 +83,7 @@ impl Hall {
             work,
             has_priority: false,
             measured_bytes: None,
-            may_narrow: self.may_narrow,
+            kind: self.kind,
         };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
         self.catalog.insert(run.clone());
@@ -95,7 +101,22 @@ impl Hall {
     /// As if another scheduler had let it begin, on all workers.
     fn admit_elsewhere(&mut self, id: &str) {
         let placement = self.members.iter().map(|member| member.name.clone()).collect();
-        self.runs.get_mut(id).unwrap().0.standing = Standing::Running { placement, is_prepared: false };
+        self.runs.get_mut(id).unwrap().0.standing =
+            Standing::Running { placement, is_prepared: false, awaits: Awaited::Processor };
+    }
+
+    fn let_wait(&mut self, id: &str, awaited: Awaited) {
+        if let Standing::Running { awaits, .. } = &mut self.runs.get_mut(id).unwrap().0.standing {
+            *awaits = awaited;
+        }
+    }
+
+    fn demand(&mut self, id: &str) -> &mut Demand {
+        &mut self.runs.get_mut(id).unwrap().0.demand
+    }
+
+    fn place(&self, id: &str) -> Place {
+        self.scheduler.queue(Some(id)).next().unwrap()
     }
 
     fn end(&mut self, id: &str) {
@@ -139,11 +160,17 @@ impl Hall {
         for (application, since) in self.runs.values_mut() {
             match self.scheduler.verdict(application) {
                 Verdict::Go { placement, .. } => {
-                    application.standing = Standing::Running { placement, is_prepared: false }
+                    application.standing =
+                        Standing::Running { placement, is_prepared: false, awaits: Awaited::Processor }
                 }
-                Verdict::Stay(Outlook { must_yield: true, .. }) if application.run.id != self.stuck => {
+                Verdict::Stay(Outlook { must_yield: true, .. })
+                    if ![&*application.run.id, "*"].contains(&self.stuck) =>
+                {
                     (application.standing, *since) = (Standing::Waiting(Duration::ZERO), self.now);
                     application.epoch += 1;
+                    if application.demand.kind == Kind::Query {
+                        application.demand.kind = Kind::RepeatedQuery;
+                    }
                     self.yields += 1;
                 }
                 Verdict::Stay(_) | Verdict::Wait => {}
@@ -178,7 +205,7 @@ impl Hall {
 #[test]
 fn runs_over_the_same_data_share_a_team_and_one_of_them_prepares() {
     let mut hall = Hall::new(20);
-    hall.prepares_at_once = false;
+    (hall.prepares_at_once, hall.preparing) = (false, Duration::MAX);
     hall.submit("a", 1, 200, 5);
     hall.submit("b", 1, 200, 5);
     assert!(hall.scheduler.queue(None).next().unwrap().reason.contains("run a is preparing"));
@@ -596,7 +623,7 @@ fn a_placement_is_foreseen_from_the_data_alone() {
             work,
             has_priority: false,
             measured_bytes: None,
-            may_narrow: false,
+            kind: Kind::Run,
         };
         let foreseen = hall.scheduler.foresee(&guess, &hall.members, &hall.absent);
         assert!(hall.scheduler.is_idle());
@@ -627,7 +654,7 @@ fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements
             work,
             has_priority: false,
             measured_bytes: None,
-            may_narrow: false,
+            kind: Kind::Run,
         },
     );
     for (width, most_machines) in [(2, 2), (14, 4), (110, 16)] {
@@ -703,7 +730,7 @@ fn a_brief_run_leaves_its_tables_only_for_several_longer_ones() {
         for id in &["x", "y", "z"][..longer] {
             hall.submit(id, 2, 10, 2);
             hall.runs.get_mut(*id).unwrap().0.standing =
-                Standing::Running { placement: home.clone(), is_prepared: true };
+                Standing::Running { placement: home.clone(), is_prepared: true, awaits: Awaited::Processor };
         }
         hall.wait(1);
         hall.submit("b", 1, 1, 2);
@@ -719,44 +746,6 @@ fn large_hall() -> Hall {
 }
 
 #[test]
-fn wide_runs_that_crowd_the_fleet_get_narrower_placements_to_themselves_until_it_is_calm_again() {
-    let mut hall = large_hall();
-    hall.may_narrow = true;
-    hall.submit("giant", 100, 200, 400);
-    let mut submit = |id: &str, data: u128, mib_each, workers| {
-        hall.submit(id, data, mib_each, workers);
-        hall.worker_group(id).unwrap()
-    };
-    let first = [submit("a", 1, 4, 110), submit("b", 2, 4, 100)];
-    assert_eq!(first.map(|it| it.len()), [110, 100], "a giant gives way to them, and so is no crowd");
-    assert_eq!(submit("c", 3, 4, 115).len(), 48);
-    assert_eq!(submit("d", 4, 25, 110).len(), 110, "it would no longer be small on its workers");
-    assert_eq!(submit("e", 5, 4, 24).len(), 24, "it has little to save");
-    ["a", "b", "d", "e"].into_iter().for_each(|id| hall.end(id));
-
-    let mut taken = BTreeSet::from_iter(hall.worker_group("c").unwrap());
-    for number in 0..7 {
-        let id = format!("{number}");
-        hall.submit(&id, 10 + number as u128, 4, 100 + 2 * number);
-        let group = hall.worker_group(&id).unwrap();
-        assert_eq!(Some(group.len()), hall.runs[&id].0.demand.width_in_a_crowd(&hall.members));
-        assert!(group.into_iter().all(|worker| taken.insert(worker)), "run {id} meets another");
-    }
-    hall.may_narrow = false;
-    hall.submit("f", 6, 4, 110);
-    assert_eq!(hall.worker_group("f").unwrap().len(), 110);
-
-    (0..7).for_each(|number| hall.end(&format!("{number}")));
-    ["c", "f"].into_iter().for_each(|id| hall.end(id));
-    hall.may_narrow = true;
-    hall.submit("h", 7, 4, 110);
-    assert_eq!(hall.worker_group("h").unwrap().len(), 110, "it is alone");
-    hall.wait(60);
-    hall.submit("i", 8, 4, 110);
-    assert_eq!(hall.worker_group("i").unwrap().len(), 110);
-}
-
-#[test]
 fn a_wide_run_goes_where_most_of_its_columns_are_although_a_machine_there_has_died() {
     let mut hall = large_hall();
     hall.prepares_at_once = false;
@@ -765,6 +754,7 @@ fn a_wide_run_goes_where_most_of_its_columns_are_although_a_machine_there_has_di
     hall.runs.get_mut("b").unwrap().0.standing = Standing::Running {
         placement: hall.members[288..384].iter().map(|it| it.name.clone()).collect(),
         is_prepared: true,
+        awaits: Awaited::Processor,
     };
     hall.wait(1);
     hall.end("b");
@@ -774,26 +764,32 @@ fn a_wide_run_goes_where_most_of_its_columns_are_although_a_machine_there_has_di
 }
 
 #[test]
-fn only_so_many_wide_runs_go_at_once_the_shortest_first_and_none_waits_for_ever() {
+fn wide_runs_keep_their_width_and_wait_only_for_memory() {
     let mut hall = large_hall();
-    hall.may_narrow = true;
-    (0..30).for_each(|number| hall.submit(&format!("a{number:02}"), number, 4, 110));
-    let taken = |hall: &Hall| hall.runs.keys().filter_map(|id| hall.worker_group(id)).map(|it| it.len()).sum::<usize>();
-    assert_eq!(taken(&hall), 2 * 110 + 7 * 48);
-    hall.submit("long", 100, 9, 110);
-    hall.submit("short", 101, 3, 110);
-    hall.submit("tiny", 102, 1, 8);
-    assert!(hall.worker_group("tiny").is_some() && hall.worker_group("short").is_none());
-    assert!(hall.scheduler.queue(Some("short")).all(|it| it.place == 1 && it.reason.contains("wide runs")));
-    hall.end("a02");
-    assert!(hall.worker_group("short").is_some() && hall.worker_group("long").is_none());
+    (0..30).for_each(|number| hall.submit(&format!("{number:02}"), number, 4, 110));
+    assert!(hall.runs.keys().all(|id| hall.worker_group(id).is_some_and(|it| it.len() == 110)));
+}
 
-    hall.wait(30);
-    hall.submit("next", 103, 3, 110);
-    ["a03", "a04"].into_iter().for_each(|id| hall.end(id));
-    assert!(hall.worker_group("a09").is_some() && hall.worker_group("long").is_some(), "analysts take turns");
-    assert!(hall.worker_group("next").is_none());
+#[test]
+fn a_demand_goes_by_the_threads_that_it_gets_and_not_by_the_workers_that_it_would_like() {
+    let mut hall = Hall::new(4);
+    hall.members.iter_mut().for_each(|member| member.threads = 8);
+    hall.submit("a", 1, 1, 2);
+    let (fleet, demand) = (Capacity::of_fleet(&hall.members), hall.demand("a").clone());
+    let on = |workers, seconds| {
+        let work = Work { preparing: Duration::from_secs(seconds), ..Work::default() };
+        let Fit { workers, time, is_brief, .. } = Demand { workers, work, ..demand.clone() }.on(fleet);
+        (workers, time.as_secs(), is_brief)
+    };
+    assert_eq!([on(2, 32), on(2, 64), on(5000, 3200)], [(2, 2, true), (2, 4, false), (4, 100, false)]);
+}
 
-    hall.wait(95);
-    assert!(hall.worker_group("next").is_some(), "runs that go on and on are no longer counted");
+#[test]
+fn a_giant_does_not_pass_a_shorter_run() {
+    let mut hall = Hall::new(2);
+    [("a", 1), ("b", 2), ("giant", 3)].into_iter().for_each(|(id, data)| hall.submit(id, data, 200, 2));
+    let giant = hall.demand("giant");
+    (giant.workers, giant.work.iterations) = (5000, 50);
+    hall.wait(1);
+    assert_eq!(hall.queue(), "b giant");
 }

@@ -54,22 +54,12 @@ impl Work {
         Duration::from_secs_f64(seconds.min(FOR_EVER_SECONDS))
     }
 
-    /// How long it takes so many threads.
-    pub fn time_on(&self, threads: usize) -> Duration {
-        self.total().div_f64(threads.max(1) as f64)
-    }
-
-    /// Whether so many threads are expected to end the run within `time`.
-    pub fn ends_within(&self, threads: usize, time: Duration) -> bool {
-        self.has_end() && self.time_on(threads) < time
-    }
-
     /// When the run ends, if this takes so long. No one knows when a stream's batches will come.
     pub fn end_ms(&self, now_ms: u64, time_left: Duration) -> Option<u64> {
         self.has_end().then(|| now_ms + time_left.as_millis() as u64)
     }
 
-    fn has_end(&self) -> bool {
+    pub(super) fn has_end(&self) -> bool {
         matches!(self.horizon, Horizon::LastIteration | Horizon::Until)
     }
 }
