@@ -76,7 +76,7 @@ impl Grouping {
                 }
             }
             Self::Ids(_) | Self::Segments { .. } | Self::Numbers(..) => {
-                self.ids().iter().zip(values).for_each(|(&id, value)| step(&mut slots[id as usize], value))
+                simd::asking_ahead(slots, &self.ids()).zip(values).for_each(|(id, value)| step(&mut slots[id], value))
             }
             Self::Coded { codes, groups, .. } => with_ints!(codes, |codes| {
                 let groups = codes.iter().map(|code| groups[code.wide() as usize]);
@@ -178,6 +178,9 @@ impl Grouping {
             Self::Segments { starts, .. } => {
                 between(slots, starts, |slot, start, end| step(slot, (end - start).into()))
             }
+            Self::Ids(_) | Self::Numbers(_) if simd::is_far(slots) => {
+                simd::asking_ahead(slots, &self.ids()).for_each(|id| step(&mut slots[id], 1))
+            }
             Self::Ids(ids) => ids.iter().for_each(|&id| step(&mut slots[id as usize], 1)),
             Self::Numbers(numbers) => {
                 with_ints!(numbers, |numbers| numbers.iter().for_each(|it| step(&mut slots[it.wide() as usize], 1)))
@@ -198,6 +201,12 @@ fn scatter<I: Copy + Into<i64>, const N: usize>(
     values: &[impl Int],
     step: impl Fn(i64, i64) -> i64,
 ) {
+    if simd::is_far(slots) {
+        return simd::asking_ahead(slots, ids).zip(values).for_each(|(id, value)| {
+            let slot = &mut slots[id][0];
+            *slot = step(*slot, value.wide());
+        });
+    }
     let mut take = |id: I, place: usize, value: i64| {
         let slot = &mut slots[id.into() as usize][place];
         *slot = step(*slot, value);

@@ -1,5 +1,6 @@
 //! Chooses vector instructions at run time, because the machines of one cluster differ.
 
+mod ahead;
 mod bins;
 mod bitwise;
 mod compress;
@@ -22,6 +23,7 @@ mod width;
 
 use std::sync::OnceLock;
 
+pub use ahead::{ask_for, asking_ahead, is_far};
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub use cuts::{Cuts, Cutter, Fit, MOST_PART_BITS, STEP_ROWS};

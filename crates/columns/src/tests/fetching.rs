@@ -51,6 +51,25 @@ fn a_position_gives_its_row_and_one_outside_gives_some_row() {
 }
 
 #[test]
+fn so_it_is_in_a_table_that_no_cache_holds() {
+    let (mut random, size) = (Random::new(3), 2_200_000);
+    for values in WIDTHS.map(|width| table(width, size)) {
+        for (rows, strays) in [1, 127, 128, 129, 1000].into_iter().flat_map(|rows| [(rows, false), (rows, true)]) {
+            let at = Ints::new(Vec::from_iter((0..rows).map(|row| match row % 50 {
+                9 if strays => random.pick(&[-1, i64::MIN, i64::MAX, size as i64]),
+                10 | 11 => (row as i64 % 2) * (size as i64 - 1),
+                _ => random.below(size) as i64,
+            })));
+            let found = gather::ints(&values, &at);
+            assert_eq!(found.len(), rows);
+            for row in (0..rows).filter(|&row| (0..size as i64).contains(&at.get(row))) {
+                assert_eq!(found.get(row), values.get(at.get(row) as usize));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_mask_keeps_its_rows() {
     let mut random = Random::new(2);
     at_each_level(|| {

@@ -147,14 +147,13 @@ fn add_steps(simd: Simd, table: &mut PartsTable, members: &mut [&mut Member], ta
                         }
                     })
                 }
+                let places =
+                    if let Targets::Places(places, _) = targets { &places[own.clone()] } else { &widened[..own.len()] };
+                table.ask_for(places);
                 for member in &mut *members {
                     member.cut::<false>(simd, &mut cuts[member.position], table, targets, own.clone());
                 }
-                table.scatter(
-                    simd,
-                    &cuts,
-                    if let Targets::Places(places, _) = targets { &places[own] } else { &widened[..own.len()] },
-                );
+                table.scatter(simd, &cuts, places);
             }
         }
         Targets::Runs(groups, starts) => {

@@ -1,7 +1,7 @@
 //! Where the [parts](super::grid) of several sums wait. Those of one group lie side by side, so a row finds all of them
 //! with one look at its group, and in one line of the cache.
 
-use baton_columns::simd::{Cuts, Simd};
+use baton_columns::simd::{self, Cuts, Simd};
 
 use super::grid::{Parts, minus, plus};
 use crate::grouping::PLACES;
@@ -63,6 +63,14 @@ impl PartsTable {
             all |= own[sum][0].unsigned_abs() | own[sum][1].unsigned_abs();
         }
         all >> bits == 0
+    }
+
+    /// Asks the memory for these places, if they may be far.
+    #[inline(always)]
+    pub fn ask_for(&self, places: &[u32]) {
+        if simd::is_far(&self.parts) {
+            places.iter().for_each(|&place| simd::ask_for(self.parts.as_ptr(), place as usize * self.sums));
+        }
     }
 
     /// Adds the parts of each row of a step at its place.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use baton_columns::{Batch, Column, Int, Ints, Selection, is_stored_as_ints, simd, with_ints};
+use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, is_stored_as_ints, simd, with_ints};
 
 use crate::keys::{Id, MISSING};
 
@@ -29,7 +29,10 @@ impl Consecutive {
             None
         } else {
             let mut order = vec![MISSING; rows];
-            keys.iter().zip(0..).for_each(|(key, row)| order[(key.wide() - least) as usize] = row);
+            for (keys, first) in keys.chunks(BATCH_ROWS).zip((0..).step_by(BATCH_ROWS)) {
+                let ids = simd::map(keys, move |key| (key.wide() - least) as Id);
+                simd::asking_ahead(&order, &ids).zip(first..).for_each(|(id, row)| order[id] = row);
+            }
             if order.contains(&MISSING) {
                 return None;
             }

@@ -3,7 +3,10 @@
 //! With all rows at hand the bounds of each column are known, so no hash table has to grow, and every pass over the rows
 //! is sequential.
 
-use baton_columns::{Batch, Column, simd};
+use baton_columns::{
+    Batch, Column, Ints,
+    simd::{self, Side},
+};
 
 use super::{Id, Words};
 use crate::order::{Buckets, radix};
@@ -104,8 +107,11 @@ impl PackedKeys {
     fn number_by_bits(&self) -> (Vec<Vec<Id>>, Vec<i64>) {
         // For each 32 possible keys: a bit for each, and above those the number of keys before them.
         let mut ranks = vec![0u64; (1usize << self.words.bits()).div_ceil(32)];
-        self.packed().flatten().for_each(|word| ranks[word as usize / 32] |= 1 << (word % 32));
-        let mut distinct = Vec::new();
+        for words in self.packed() {
+            let places = simd::map(&words, |word| word >> 5);
+            simd::asking_ahead(&ranks, &places).zip(&words).for_each(|(place, word)| ranks[place] |= 1 << (word & 31));
+        }
+        let mut distinct = Vec::with_capacity(ranks.iter().map(|bits| bits.count_ones() as usize).sum());
         for (rank, first) in ranks.iter_mut().zip((0..).step_by(32)) {
             let mut bits = std::mem::replace(rank, *rank | (distinct.len() as u64) << 32);
             while bits != 0 {
@@ -113,11 +119,11 @@ impl PackedKeys {
                 bits &= bits - 1;
             }
         }
-        let (ranks, last) = (ranks.as_slice(), ranks.len() - 1);
-        let id = move |word: i64| {
-            let rank = ranks[(word as usize / 32).min(last)];
-            (rank >> 32) as Id + (rank as u32 & ((1 << (word & 31)) - 1)).count_ones()
+        let id = |word: i64, rank: u64| (rank >> 32) as Id + (rank as u32 & ((1 << (word & 31)) - 1)).count_ones();
+        let ids = |words: Vec<i64>| {
+            let places = Ints::bounded(simd::map(&words, |word| word >> 5), 0, ranks.len() as i64 - 1);
+            simd::zip(Side::Slots(&words), Side::Slots(&places.look_up(&ranks)), words.len(), id)
         };
-        (self.packed().map(|words| simd::map(&words, id)).collect(), distinct)
+        (self.packed().map(ids).collect(), distinct)
     }
 }

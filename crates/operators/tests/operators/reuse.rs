@@ -2,9 +2,12 @@
 //! several versions with one cache. Between versions the filter changes, and now and then the "fixed" rows do too, or the
 //! cache is emptied or refuses memory.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use arrow::{buffer::BooleanBuffer, datatypes::DataType};
@@ -277,6 +280,71 @@ fn a_large_sorted_shard_is_streamed_and_sent_in_pieces() {
         for version in 1..=3 {
             grouped.check(version, [&batches; 2].map(Vec::as_slice), None);
             sent.check(version, [&filtered(random, &batches); 2].map(Vec::as_slice), None);
+        }
+    });
+}
+
+/// The table and the groups are too large for a core's caches, so their slots are asked for ahead.
+#[test]
+fn links_are_joined_with_a_large_table_and_grouped() {
+    const KEYS: i64 = 600_000;
+    let ints = |values: &[i64]| Column::from_ints(DataType::Int64, Ints::new(values.to_vec()).narrowed(), None);
+    for_seeds(3, |random| {
+        let (gap, run_rows) = (*[1, 40, 1 << 20].choose(random).unwrap(), *[1, 4].choose(random).unwrap());
+        let mut keys = Vec::from_iter((1..=KEYS).map(|key| key * gap));
+        keys.shuffle(random);
+        let links = (0..KEYS).flat_map(|_| std::iter::repeat_n(*keys.choose(random).unwrap(), run_rows));
+        let links = Vec::from_iter(links);
+        let column = |keys: &[i64]| Batch::new(vec![ints(keys)], keys.len());
+        let [lefts, rights] = [&links, &keys].map(|all| fixed(all.chunks(30_001).map(column).collect()));
+
+        let table = Table::of_ints::<4>([]);
+        let keys = vec![(table.column(0), table.column(0))];
+        let join = Join {
+            kind: JoinKind::Inner,
+            keys,
+            nulls_match: false,
+            condition: None,
+            is_subquery: false,
+            domain: vec![],
+        };
+        let call = |name: &str, argument: Expr| AggregateCall {
+            function: AggregateFunction::named(name).unwrap(),
+            data_type: argument.data_type.clone(),
+            arguments: vec![argument],
+            distinct: false,
+        };
+        let float = Expr::column(3, DataType::Float64);
+        let calls = ["sum", "max", "count"].map(|name| call(name, table.column(2)));
+        let calls = calls.into_iter().chain([call("sum", float)]).collect();
+        let aggregate = Operator::Aggregate(Aggregation { keys: table.columns(0..1), calls });
+        let types = [DataType::Int64, DataType::Int64, DataType::Int64, DataType::Float64];
+        let chain = Chain { types: types.to_vec(), ..Chain::new(vec![Operator::Join(1, join), aggregate]) };
+        let reuse = Reuse { has_fixed_keys: true, ..Reuse::default() };
+        let stages =
+            Stages::new(&Chain { route: Route::Hash(vec![0]), ..chain }, &types[..1], Scope::EachVersion, &reuse);
+
+        let mut counts = BTreeMap::new();
+        links.iter().for_each(|&key| *counts.entry(key).or_insert(0) += 1);
+        for version in 1..=2 {
+            let value = |key: i64| key % 1009 - 500 * version;
+            let with_values = |keys: &Batch| {
+                let values = Vec::from_iter(keys.column(0).ints().unwrap().to_buffer().iter().copied().map(value));
+                let floats = Column::from_floats(Vec::from_iter(values.iter().map(|&it| it as f64 / 2.0)), None);
+                Batch::new(vec![keys.column(0).clone(), ints(&values), floats], keys.rows())
+            };
+            let part = Arc::new(Part::new(schema(&types[1..]), rights.iter().map(with_values).collect()));
+            let [marked, _] = stages.run(version as u64, [&lefts, &[]], Some(&part));
+            let mut groups = Vec::new();
+            for Output { batch, .. } in marked.unwrap() {
+                let (ints, floats) = (|at: usize| batch.column(at).ints().unwrap(), batch.column(4).floats().unwrap());
+                groups.extend((0..batch.rows()).map(|row| ([0, 1, 2, 3].map(|at| ints(at).get(row)), floats[row])));
+            }
+            groups.sort_by_key(|(ints, _)| ints[0]);
+            let group = |(&key, &rows): (&i64, &i64)| {
+                ([key, rows * value(key), value(key), rows], (rows * value(key)) as f64 / 2.0)
+            };
+            assert!(groups.into_iter().eq(counts.iter().map(group)), "in version {version}");
         }
     });
 }

@@ -140,7 +140,13 @@ impl Learning {
             // Only a sender gains from batches that are too small for other operators.
             let are_many = keys.rows() >= PIECE_ROWS * routing.destinations(next);
             let are_sent_apart = spec.plain.phase.gives_states() && !routing.has_bundles(next);
-            (are_sent_apart || are_many).then(|| routing.targets(keys, next))
+            let batches =
+                (0..keys.rows()).step_by(BATCH_ROWS).map(|at| keys.slice(at, BATCH_ROWS.min(keys.rows() - at)));
+            (are_sent_apart || are_many).then(|| {
+                let mut targets = Vec::with_capacity(keys.rows());
+                batches.for_each(|keys| targets.extend(routing.targets(&keys, next)));
+                targets
+            })
         })?);
         let mut totals = (!rows.is_empty()).then(|| Totals::new(spec.clone(), numbering.clone(), next)).transpose()?;
         if let Some(totals) = &mut totals {

@@ -130,7 +130,9 @@ impl Numbering {
                     Buckets::new(&to, to.iter().max().map_or(0, |&to| to as usize + 1));
                 let mut new_numbers = to;
                 order.iter().zip(0..).for_each(|(&old, new)| new_numbers[old as usize] = new);
-                numbers.iter_mut().flatten().for_each(|number| *number = new_numbers[*number as usize]);
+                for numbers in &mut numbers {
+                    *numbers = simd::asking_ahead(&new_numbers, numbers).map(|old| new_numbers[old]).collect();
+                }
                 let pieces =
                     starts.windows(2).flat_map(|ends| order[ends[0] as usize..ends[1] as usize].chunks(BATCH_ROWS));
                 pieces.map(|rows| keys.take(&Selection::new(rows.to_vec()))).collect()
