@@ -3,7 +3,7 @@
 //! A batch of fixed rows is cut into one piece for each destination once. After that only its other columns are cut.
 //! The pieces are never joined with other rows, because the receivers know them by their digests.
 
-use baton_columns::{Batch, Column, Lineage, Selection, simd};
+use baton_columns::{Batch, Column, IntSlice, Lineage, Selection, simd};
 use baton_digest::Digest;
 
 use super::{PIECE_ROWS, Routing};
@@ -39,7 +39,7 @@ pub(super) fn split(
     // The rows, with these in place of the fixed columns.
     let with = |rows: &Batch, fixed: &[Column]| {
         let column = |(at, column): (usize, &Column)| {
-            positions.iter().position(|&other| other == at).map_or_else(|| column.materialise(), |at| fixed[at].clone())
+            positions.iter().position(|&other| other == at).map_or_else(|| narrow(column), |at| fixed[at].clone())
         };
         Batch::new(rows.columns().iter().enumerate().map(column).collect(), rows.rows())
     };
@@ -72,6 +72,13 @@ pub(super) fn split(
         (rows.rows() > 0).then(|| (Some(*destination), routing.sent(with(&batch.take(&rows), fixed.columns()))))
     };
     Some(pieces.iter().filter_map(send).collect())
+}
+
+/// The same rows, materialised. Sums and other computed integers have 64 bits, and mostly need half of those.
+fn narrow(column: &Column) -> Column {
+    let is_wide =
+        column.as_constant().is_none() && column.ints().is_some_and(|it| matches!(it.as_slice(), IntSlice::I64(_)));
+    if is_wide && column.nulls().is_none() { column.compact() } else { column.materialise() }
 }
 
 impl Cut {

@@ -11,7 +11,7 @@ use std::{
 
 use arrow::datatypes::DataType;
 use baton_columns::{
-    Batch, Column, Ints, Selection,
+    Batch, Column, Int, Ints, Selection,
     simd::{self, Side},
 };
 use baton_operators::differing_values;
@@ -100,12 +100,11 @@ impl SentBase {
 }
 
 impl Outgoing {
-    /// Unless `are_bytes_dear`, a column goes as it is if many of its values have changed.
-    pub fn encode(self, are_bytes_dear: bool, encode: impl Fn(&Batch) -> Bytes) -> Varying {
+    pub fn encode(self, encode: impl Fn(&Batch) -> Bytes) -> Varying {
         let (mut columns, mut differences) = (self.rows.columns().to_vec(), Vec::new());
         let base = self.released.last().map(|base| &base.rows).filter(|base| base.rows() == self.rows.rows());
         for (at, (column, base)) in columns.iter_mut().zip(base.map_or(&[][..], Batch::columns)).enumerate() {
-            if let Some((sent, few)) = difference(column, base, are_bytes_dear) {
+            if let Some((sent, few)) = difference(column, base) {
                 *column = sent;
                 differences.push((at, few.map(|few| encode(&Batch::new(vec![few.clone()], few.rows())))));
             }
@@ -116,7 +115,7 @@ impl Outgoing {
 }
 
 /// The difference of each row; or else whether it has changed, and the differences of those that have.
-fn difference(column: &Column, base: &Column, are_bytes_dear: bool) -> Option<(Column, Option<Column>)> {
+fn difference(column: &Column, base: &Column) -> Option<(Column, Option<Column>)> {
     let is_plain = |column: &Column| column.as_constant().is_none() && column.nulls().is_none();
     (is_plain(column) && is_plain(base) && column.data_type() == base.data_type()).then_some(())?;
     let (values, before, rows) = (column.ints()?, base.ints()?, column.rows());
@@ -131,7 +130,7 @@ fn difference(column: &Column, base: &Column, are_bytes_dear: bool) -> Option<(C
     }
     let moved: f64 = sample().map(|(value, before)| 2.0 * value.abs_diff(before) as f64).sum();
     let spread: f64 = sample().map(|(value, _)| value.abs_diff(values.min()) as f64).sum();
-    Some(((are_bytes_dear && moved * LEAST_RATIO <= spread).then(|| folded(column, base))??, None))
+    Some(((moved * LEAST_RATIO <= spread).then(|| folded(column, base))??, None))
 }
 
 fn restored(sent: &Column, few: Option<&Column>, base: &Column) -> Option<Column> {
@@ -145,18 +144,37 @@ fn restored(sent: &Column, few: Option<&Column>, base: &Column) -> Option<Column
 
 /// A difference `d` is sent as `2d`, or as `-2d - 1` if it is negative, so that small ones are small numbers.
 fn folded(values: &Column, base: &Column) -> Option<Column> {
-    let fold = |value: i64, base: i64| (value.wrapping_sub(base) << 1) ^ (value.wrapping_sub(base) >> 63);
-    Some(Column::from_ints(DataType::Int64, zip(values, base, fold)?, None))
+    let (values, base) = (values.ints()?, base.ints()?);
+    let folded = match are_small(values, base) {
+        true => zip(values, base, |value: i32, base| ((value - base) << 1) ^ ((value - base) >> 31)),
+        false => {
+            zip(values, base, |value: i64, base| (value.wrapping_sub(base) << 1) ^ (value.wrapping_sub(base) >> 63))
+        }
+    };
+    Some(Column::from_ints(DataType::Int64, folded, None))
 }
 
 fn unfolded(folded: &Column, base: &Column) -> Option<Column> {
-    let unfold = |folded: i64, base: i64| base.wrapping_add((folded as u64 >> 1) as i64 ^ -(folded & 1));
-    Some(Column::from_ints(base.data_type().clone(), zip(folded, base, unfold)?.narrowed(), None))
+    let (folded, before) = (folded.ints()?, base.ints()?);
+    let values = match are_small(folded, before) && folded.min() >= 0 {
+        true => zip(folded, before, |folded: i32, base| base + (folded >> 1 ^ -(folded & 1))),
+        false => {
+            zip(folded, before, |folded: i64, base| base.wrapping_add((folded as u64 >> 1) as i64 ^ -(folded & 1)))
+        }
+    };
+    Some(Column::from_ints(base.data_type().clone(), values, None))
 }
 
-fn zip(one: &Column, other: &Column, combine: impl Fn(i64, i64) -> i64) -> Option<Ints> {
-    let (one, other) = (one.ints()?.to_buffer::<i64>(), other.ints()?.to_buffer::<i64>());
-    Some(Ints::new(simd::zip(Side::Slots(&one), Side::Slots(&other), one.len(), combine)))
+/// Whether 32 bits hold twice the difference of any two of them.
+fn are_small(one: &Ints, other: &Ints) -> bool {
+    [one.min(), one.max(), other.min(), other.max()].iter().all(|bound| bound.unsigned_abs() < 1 << 29)
+}
+
+/// The results, with exact bounds and in the fewest bytes.
+fn zip<T: Int>(one: &Ints, other: &Ints, combine: impl Fn(T, T) -> T) -> Ints {
+    let (one, other) = (one.to_buffer::<T>(), other.to_buffer::<T>());
+    let results = simd::zip(Side::Slots(&one), Side::Slots(&other), one.len(), combine);
+    Ints::bounded(results, i64::MIN, i64::MAX).narrowed()
 }
 
 /// The bases that a worker keeps for its senders, by their numbers.
@@ -214,15 +232,21 @@ fn any_difference_is_restored() {
         Column::from_ints(DataType::Int64, Ints::new(Vec::from_iter((0..600).map(value))).narrowed(), None)
     };
     let edge = |row: i64| [i64::MIN, i64::MAX, 0, -1][row as usize % 4];
-    let check = |base: Column, values: Column, are_bytes_dear| {
-        let (sent, few) = difference(&values, &base, are_bytes_dear)?;
+    let check = |base: Column, values: Column| {
+        let (sent, few) = difference(&values, &base)?;
         assert!(restored(&sent, few.as_ref(), &base).unwrap().is_stored_as(&values));
         Some(few.map(|few| few.rows()))
     };
-    assert_eq!(check(column(&edge), column(&edge), false), Some(None));
-    assert_eq!(check(column(&edge), column(&|row| edge(row + i64::from(row < 9))), false), Some(Some(9)));
-    assert_eq!(check(column(&|row| row), column(&|row| if row < 4 { edge(row) } else { row }), false), Some(Some(4)));
-    assert_eq!(check(column(&|row| row * 99), column(&|row| row * 99 + row % 5 - 2), true), Some(None));
-    assert_eq!(check(column(&|row| row * 99), column(&|row| row * 99 + 1), false), None);
-    assert_eq!(check(column(&|row| row), column(&|row| 900 - row), true), None);
+    assert_eq!(check(column(&edge), column(&edge)), Some(None));
+    assert_eq!(check(column(&edge), column(&|row| edge(row + i64::from(row < 9)))), Some(Some(9)));
+    assert_eq!(check(column(&|row| row), column(&|row| if row < 4 { edge(row) } else { row })), Some(Some(4)));
+    assert_eq!(check(column(&|row| row * 99), column(&|row| row * 99 + row % 5 - 2)), Some(None));
+    assert_eq!(check(column(&|row| row), column(&|row| 900 - row)), None);
+    // Beside the limits of the narrow way.
+    for limit in (27..=32).flat_map(|bits| [-1, 0, 1].map(|step| (1i64 << bits) + step)) {
+        for (before, after) in [(limit, -limit), (-limit, limit), (0, limit), (limit, 0), (limit - 1, limit)] {
+            let [base, values] = [before, after].map(|first| column(&|row| if row == 0 { first } else { row }));
+            assert_eq!(check(base, values), Some(Some(1)));
+        }
+    }
 }

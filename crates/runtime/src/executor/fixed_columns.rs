@@ -148,7 +148,7 @@ impl SentColumns {
             fixed_bytes,
             fixed: (first == version || first > arrived_through).then(|| encode(&fixed)),
             mask: lineage.mask().map(|mask| encode(&Batch::new(vec![Column::from_bools(mask, None)], fixed.rows()))),
-            others: Outgoing { rows: base.unwrap_or(others), released, kept }.encode(!is_near, &encode),
+            others: Outgoing { rows: base.unwrap_or(others), released, kept }.encode(&encode),
         };
         Some([&TAG[..], &codec::encode(&envelope)].concat().into())
     }
