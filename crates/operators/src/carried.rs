@@ -24,7 +24,13 @@ pub fn start(table: &CarriedTable, rows: &Part) -> Result<Part> {
     let part = Part::new(table.schema.clone(), vec![rows.whole()]);
     let checked = check_keys(part.whole().project(&table.key).columns(), || Ok(index(table, &part)?.keys.count()));
     checked.map_err(|error| error.within(&format!("start of `{}`", table.name)))?;
-    Ok(part)
+    if table.delete.is_some() || part.rows() == 0 {
+        return Ok(part);
+    }
+    // Unless an update adds a row, later versions have these very keys, so what the first learns of them lasts.
+    let index = index(table, &part)?;
+    table.key.iter().for_each(|&at| index.rows.column(at).fix());
+    indexed(table, index.rows.clone(), Some(index.keys.clone()), None)
 }
 
 /// `old`, with the rows of `update` inserted or replaced by key. A NULL key, or one that repeats, is an error.

@@ -3,7 +3,7 @@
 //! A lane announces each such place to its operators. That is called a punctuation, and a streaming operator may then
 //! finish its groups. The places are found from the rows themselves, so nothing rests on how the shard was sorted.
 
-use baton_columns::{Batch, Kernels, Selection};
+use baton_columns::{Batch, Int, Kernels, Selection, with_ints};
 
 use crate::{
     Result,
@@ -13,6 +13,9 @@ use crate::{
 /// Those places that lie between two batches, each as the number of rows before it. They ascend.
 pub(crate) fn places(batches: &[Batch], column: usize) -> Result<Vec<usize>> {
     let Some(first) = batches.first() else { return Ok(Vec::new()) };
+    if let Some(places) = between_single_runs(batches, column) {
+        return Ok(places);
+    }
     let mut values = KeyTable::new([first.column(column).data_type()], Kernels::Fast);
     // For each batch: the rows and the values before it, and the least id that it has.
     let (mut starts, mut rows) = (Vec::new(), 0);
@@ -30,4 +33,25 @@ pub(crate) fn places(batches: &[Batch], column: usize) -> Result<Vec<usize>> {
     }
     places.reverse();
     Ok(places)
+}
+
+/// The same without a table, if the values are integers and each has just one run, as in a few sorted shards.
+fn between_single_runs(batches: &[Batch], column: usize) -> Option<Vec<usize>> {
+    let (mut heads, mut places, mut rows) = (Vec::new(), Vec::new(), 0);
+    for batch in batches {
+        let key = batch.column(column);
+        let values = key.ints().filter(|_| key.nulls().is_none())?;
+        let first = values.get(0);
+        if heads.last() != Some(&first) {
+            places.extend((rows > 0).then_some(rows));
+            heads.push(first);
+        }
+        let changes = values.changes(batch.rows());
+        with_ints!(values, |values| heads.extend(changes.set_indices().map(|row| values[row + 1].wide())));
+        rows += batch.rows();
+    }
+    // It merges the stretches that ascend.
+    (heads.chunk_by(|one, next| one < next).count() <= batches.len()).then(|| heads.sort())?;
+    places.push(rows);
+    heads.is_sorted_by(|one, next| one < next).then_some(places)
 }

@@ -4,7 +4,7 @@
 use std::sync::{Arc, Weak};
 
 use arrow::{array::BooleanBufferBuilder, buffer::BooleanBuffer, datatypes::DataType};
-use baton_columns::{Batch, Column, Int, Ints, Iteration, Kernels, Lineage, Selection, simd, with_ints};
+use baton_columns::{Batch, Column, Int, Iteration, Kernels, Lineage, Selection, simd, with_ints};
 use baton_digest::Digest;
 
 use super::index::{Found, Index, Keys};
@@ -89,7 +89,13 @@ impl FixedJoinSpec {
             let will_stay = self.is_lasting || index.is_fixed || first_met()?.0 != entries.version;
             let make = || {
                 let key = self.left_key.of_bases(&lineage, iteration);
-                let ids = key.and_then(|key| keys.find(&key, lineage.base_rows(), nulls_match).ok());
+                let rows = lineage.base_rows();
+                let find = |key: Vec<Column>| {
+                    keys.find_by_runs(&key, rows, nulls_match)
+                        .unwrap_or_else(|| keys.find(&key, rows, nulls_match))
+                        .ok()
+                };
+                let ids = key.and_then(find);
                 Matches { _keys: Arc::downgrade(keys), ids: ids.map(|ids| Positions::of(ids, keys.is_unique())) }
             };
             (will_stay && lineage.is_dense()).then(|| entries.get_or_make(name, 4 * lineage.base_rows(), make))?
@@ -160,16 +166,10 @@ impl FixedIndex {
     fn new(pieces: &[&Lineage]) -> Self {
         let batch = |piece: &&Lineage| Batch::new(piece.bases().to_vec(), piece.base_rows());
         let key = Batch::concat(&pieces.iter().map(batch).collect::<Vec<_>>());
-        let numbers = Column::from_ints(DataType::Int32, Ints::new(Vec::from_iter(0..key.rows() as i32)), None);
-        let numbered = Batch::new([key.columns(), &[numbers]].concat(), key.rows());
-        let index = Index::build(&numbered, key.columns(), Kernels::Fast).ok().filter(|index| index.keys.is_unique());
-        let Some(Index { rows, keys, .. }) = index else {
-            return Self { keys: None, values: key.slice(0, 0), rows: None };
-        };
-        let (numbers, values) = rows.columns().split_last().expect("the numbers come last");
-        let numbers = simd::map(&numbers.ints().expect("they are integers").to_buffer::<i32>(), |row| row as u32);
-        let values = Batch::new(values.to_vec(), rows.rows());
-        Self { keys: Some(keys), values, rows: (!numbers.is_sorted()).then(|| Selection::new(numbers)) }
+        let unique = Keys::of(key.columns(), key.rows(), Kernels::Fast).ok().filter(|(keys, _)| keys.is_unique());
+        let Some((keys, rows)) = unique else { return Self { keys: None, values: key.slice(0, 0), rows: None } };
+        let values = rows.as_ref().map_or_else(|| key.clone(), |rows| key.take(rows).materialise());
+        Self { keys: Some(Arc::new(keys)), values, rows }
     }
 }
 

@@ -65,22 +65,9 @@ pub(crate) enum Found {
 
 impl Index {
     pub fn build(rows: &Batch, key: &[Column], kernels: Kernels) -> Result<Self> {
-        if let ([key], Kernels::Fast) = (key, kernels)
-            && let Some((consecutive, order)) = Consecutive::of(key)
-        {
-            let rows = order.map_or_else(|| rows.clone(), |order| rows.take(&order).materialise());
-            return Ok(Self::with_keys(&rows, Arc::new(Keys::Consecutive(consecutive))));
-        }
-        let (table, ids) = Ids::of(key, rows.rows(), kernels)?;
-        let ordered =
-            |order| if ids.is_sorted() { rows.clone() } else { rows.take(&Selection::new(order)).materialise() };
-        if table.len() == rows.rows() && kernels == Kernels::Fast {
-            let mut order = vec![0; ids.len()];
-            ids.iter().zip(0..).for_each(|(&id, row)| order[id as usize] = row);
-            return Ok(Self::with_keys(&ordered(order), Arc::new(Keys::Unique(table))));
-        }
-        let Buckets { rows: order, starts } = Buckets::new(&ids, table.len());
-        Ok(Self::with_keys(&ordered(order), Arc::new(Keys::Repeated(table, starts))))
+        let (keys, order) = Keys::of(key, rows.rows(), kernels)?;
+        let rows = order.map_or_else(|| rows.clone(), |order| rows.take(&order).materialise());
+        Ok(Self::with_keys(&rows, Arc::new(keys)))
     }
 
     /// An index of rows that have the same keys, in the same order, as those of the index that `keys` is from.
@@ -150,15 +137,10 @@ impl Index {
         {
             return self.find_coded(&codes, nulls_match);
         }
-        // Rows that are clustered by the key need one look-up for each run.
         if kernels == Kernels::Fast
-            && !key.is_empty()
-            && let Some(mut starts) = run_starts(key, rows)
+            && let Some(ids) = self.keys.find_by_runs(key, rows, nulls_match)
         {
-            let heads = Batch::new(key.to_vec(), rows).take(&Selection::new(starts.clone()));
-            let ids = self.keys.find(heads.columns(), heads.rows(), nulls_match)?;
-            starts.push(rows as u32);
-            return Ok(Found::Ids(simd::fill_runs(&ids, &starts)));
+            return ids.map(Found::Ids);
         }
         // Hashing a text costs as much as looking it up.
         let are_ints = !key.is_empty() && key.iter().all(|column| is_stored_as_ints(column.data_type()));
@@ -210,6 +192,34 @@ impl Ids {
 }
 
 impl Keys {
+    /// The keys of so many `rows`; and those in the order of their keys' ids, unless they are so already.
+    pub(super) fn of(key: &[Column], rows: usize, kernels: Kernels) -> Result<(Self, Option<Selection>)> {
+        if let ([key], Kernels::Fast) = (key, kernels)
+            && let Some((consecutive, order)) = Consecutive::of(key)
+        {
+            return Ok((Self::Consecutive(consecutive), order));
+        }
+        let (table, ids) = Ids::of(key, rows, kernels)?;
+        if table.len() == rows && kernels == Kernels::Fast {
+            let order = || {
+                let mut order = vec![0; rows];
+                simd::asking_ahead(&order, &ids).zip(0..).for_each(|(id, row)| order[id] = row);
+                Selection::new(order)
+            };
+            return Ok((Self::Unique(table), (!ids.is_sorted()).then(order)));
+        }
+        let Buckets { rows: order, starts } = Buckets::new(&ids, table.len());
+        Ok((Self::Repeated(table, starts), (!ids.is_sorted()).then(|| Selection::new(order))))
+    }
+
+    /// As [`Self::find`], with one look-up for each run. `None` unless the rows are clustered by the key.
+    pub(super) fn find_by_runs(&self, key: &[Column], rows: usize, nulls_match: bool) -> Option<Result<Vec<Id>>> {
+        let mut starts = (!key.is_empty()).then(|| run_starts(key, rows))??;
+        let heads = Batch::new(key.to_vec(), rows).take(&Selection::new(starts.clone()));
+        starts.push(rows as u32);
+        Some(self.find(heads.columns(), heads.rows(), nulls_match).map(|ids| simd::fill_runs(&ids, &starts)))
+    }
+
     pub fn is_unique(&self) -> bool {
         !matches!(self, Self::Repeated(..))
     }

@@ -1,9 +1,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
+use baton_columns::Lineage;
 use baton_operators::{Part, carried};
 use baton_plan::CarriedTable;
-use rand::{Rng, seq::SliceRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use crate::{
     model::{self, assert_same_rows},
@@ -87,6 +91,22 @@ fn a_repeated_or_null_key_is_an_error() {
                 format!("update of `history`: {cause}")
             );
         }
+    });
+}
+
+#[test]
+fn the_first_version_has_the_fixed_keys_of_the_next() {
+    for_seeds(20, |random| {
+        let (table, gap) = (described(&[const { DataType::Int64 }; 2], 1), *[1, 70, 1 << 30].choose(random).unwrap());
+        let mut rows = |value: i64| {
+            let mut rows = Table::of_ints((0..1000).map(|key| [key * gap, value + key]));
+            rows.rows.shuffle(random);
+            rows.part(random)
+        };
+        let first = carried::start(&table, &rows(0)).unwrap();
+        let second = carried::update(&table, &first, &rows(1)).unwrap();
+        let [first, second] = [first, second].map(|part| Lineage::of(&part.batches()[0].columns()[..1]).unwrap());
+        assert_eq!(first.digest(), second.digest());
     });
 }
 
