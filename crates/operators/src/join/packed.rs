@@ -80,8 +80,10 @@ impl PackedRows {
     pub fn find(&self, key: &Column) -> (BooleanBuffer, Batch) {
         let (keys, least) = (key.ints().expect("both sides of a key have one type"), self.least_key);
         let found = with_ints!(self.words, |words| {
-            let word = move |key: i64| words[(key.wrapping_sub(least) as u64).min(words.len() as u64 - 1) as usize];
-            with_ints!(keys, |keys| simd::map(keys, move |key| word(key.wide()).wide()))
+            let last = words.len() as u64 - 1;
+            let place = move |key: i64| (key.wrapping_sub(least) as u64).min(last) as u32;
+            let places = with_ints!(keys, |keys| simd::map(keys, move |key| place(key.wide())));
+            simd::map(&simd::gather(words, &places, |place| place), Int::wide)
         });
         let present = NullBuffer::new(simd::bits(&found, |word| word & IS_PRESENT != 0));
         let matched = NullBuffer::union(Some(&present), key.nulls()).unwrap_or(present);
