@@ -90,7 +90,13 @@ fn recode(codes: &Ints, dictionary: &Arc<Dictionary>) -> Option<Values> {
         return encode(&gather::text(texts, codes));
     }
     let mut is_used = vec![false; texts.len()];
-    with_ints!(codes, |codes| codes.iter().for_each(|code| is_used[code.wide() as usize] = true));
+    // The first rows mostly have all of a few texts.
+    with_ints!(codes, |codes| for some in codes.chunks((4 * texts.len()).max(256)) {
+        some.iter().for_each(|code| is_used[code.wide() as usize] = true);
+        if !is_used.contains(&false) {
+            break;
+        }
+    });
     let mut builder = DictionaryBuilder::default();
     let code = |at: usize| if is_used[at] { builder.code(texts.value(at), hash_text_at(texts, at)) } else { 0 };
     let recoding: Vec<i32> = (0..texts.len()).map(code).collect();

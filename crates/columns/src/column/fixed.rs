@@ -32,7 +32,7 @@ pub(super) struct Fixedness {
 impl Column {
     /// Marks it and all its clones as fixed, if its values are stored in one of this crate's own forms.
     pub fn fix(&self) {
-        if matches!(&self.0.form, Form::Stored(stored) if !matches!(stored.values, Values::Arrow(_))) {
+        if self.is_original() && (self.as_unread_counting().is_some() || !matches!(self.values(), Values::Arrow(_))) {
             self.0.fixedness.is_fixed.store(true, Relaxed);
         }
     }
@@ -55,6 +55,9 @@ impl Column {
         *self.0.fixedness.digest.get_or_init(|| {
             if let Some((whole, offset)) = self.0.fixedness.whole.get() {
                 return Digest::of_value((whole.digest(), offset, self.rows())).0;
+            }
+            if let Form::Deferred(Recipe::Counting(counting), _) = self.0.form {
+                return Digest::of(format!("{counting:?} {:?} {}", self.data_type(), self.rows()).as_bytes()).0;
             }
             let mut digester = Digester::default();
             let mut add = |bytes: &[u8]| digester.add(bytes);

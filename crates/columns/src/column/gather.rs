@@ -26,6 +26,9 @@ pub(super) fn take(from: &Column, selection: &Selection) -> Stored {
     if let Some(lists) = from.as_unread_hits().and_then(|hits| hits.take(selection, from.rows())) {
         return lists;
     }
+    if let Some(counting) = from.as_unread_counting() {
+        return counting.take(from.rows(), selection);
+    }
     let positions = || selection.positions();
     let values = match from.values() {
         Values::Int(values) => Values::Int(selected_ints(values, selection)),

@@ -34,7 +34,7 @@ impl Column {
     /// If it is a filter of a column that is not itself taken from another: that column, and the rows that were kept.
     pub fn as_filtered(&self) -> Option<(&Column, &BooleanBuffer)> {
         let Form::Deferred(Recipe::Taken(from, selection), _) = &self.0.form else { return None };
-        matches!(from.0.form, Form::Stored(_)).then_some((from, selection.mask()?))
+        from.is_original().then_some((from, selection.mask()?))
     }
 
     /// How it comes from a stored column of any size, if the first step from there was more than a filter.

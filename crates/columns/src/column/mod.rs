@@ -5,6 +5,7 @@ mod arrays;
 mod compact;
 mod concat;
 mod convert;
+mod counting;
 mod dictionary;
 mod fixed;
 mod floats;
@@ -52,7 +53,7 @@ pub(crate) use weak::WeakColumn;
 
 /// Values of one of the plan's types. Cheap to clone.
 ///
-/// A constant, or the result of [`Column::take`] or of `rules_hit`, is written out only when
+/// A constant, kept ids that count up, or the result of [`Column::take`] or of `rules_hit`, is written out only when
 /// [`Column::values`] or [`Column::nulls`] first needs that, and then once for all its clones.
 #[derive(Clone)]
 pub struct Column(Arc<Inner>);
@@ -83,6 +84,7 @@ enum Recipe {
     Constant(ScalarValue),
     Taken(Column, Selection),
     Hits(Hits),
+    Counting(counting::Counting),
 }
 
 #[derive(Clone, Debug)]
@@ -183,6 +185,7 @@ impl Column {
                 Form::Stored(stored) => stored.nulls.is_none(),
                 Form::Deferred(_, stored) if let Some(stored) = stored.get() => stored.nulls.is_none(),
                 Form::Deferred(Recipe::Constant(value), _) => !value.is_null(),
+                Form::Deferred(Recipe::Counting(_), _) => true,
                 Form::Deferred(Recipe::Taken(from, selection), _) if selection.nulls().is_none() => {
                     column = from;
                     continue;
@@ -306,8 +309,14 @@ impl Column {
             (Some(value), _) => Self::constant(value.clone(), rows),
             (_, Some((from, selection))) => from.take(&selection.slice(offset, rows)),
             _ => {
-                let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
-                let slice = Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls);
+                let slice = match self.as_unread_counting() {
+                    Some(_) if rows == 0 => Self::from_ints(self.data_type().clone(), Ints::repeat(0, 0), None),
+                    Some(counting) => self.counting_from(counting.skip(offset), rows),
+                    None => {
+                        let nulls = self.nulls().map(|nulls| nulls.slice(offset, rows));
+                        Self::new(self.data_type().clone(), self.values().slice(offset, rows), nulls)
+                    }
+                };
                 if self.is_fixed() {
                     slice.fix_as_part(self, offset);
                 }
@@ -324,6 +333,7 @@ impl Column {
             (Some(value), _) => value.size(),
             (_, Some((from, _))) => from.bytes() * self.rows() / from.rows().max(1),
             _ if let Some(hits) = self.as_unread_hits() => hits.list_bytes(self.rows()),
+            _ if let Some(counting) = self.as_unread_counting() => counting.bytes(self.rows()),
             _ => {
                 self.0.bytes.get_or_init(|| self.values().bytes())
                     + self.nulls().map_or(0, |nulls| nulls.len().div_ceil(8))
@@ -346,6 +356,7 @@ impl Column {
                     Recipe::Constant(value) => convert::expand(value, self.rows()),
                     Recipe::Taken(from, selection) => gather::take(from, selection),
                     Recipe::Hits(hits) => hits.lists(self.rows()),
+                    Recipe::Counting(counting) => counting.write_out(self.rows()),
                 })
             }),
         }

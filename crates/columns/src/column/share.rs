@@ -8,7 +8,7 @@ impl Column {
     /// The same rows, compact. Whoever compacts or materialises the result gets that very column, and no copy.
     /// `charge` is given its size in bytes, and what that returns is dropped when its last clone is.
     pub fn shareable<T: Send + Sync + 'static>(&self, charge: impl FnOnce(usize) -> T) -> Self {
-        let compact = self.compact();
+        let compact = (!self.is_shareable()).then(|| self.as_counting()).flatten().unwrap_or_else(|| self.compact());
         compact.0.charge.get_or_init(|| Box::new(charge(compact.bytes())));
         compact
     }
