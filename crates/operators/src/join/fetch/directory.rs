@@ -3,6 +3,8 @@
 //! If the table is partitioned by hash, that is the owner of the key's shard. If it has stayed where it was read, it is
 //! every worker with a range of keys that covers the key. Ranges may overlap, which costs time but loses no match.
 
+use std::ops::Range;
+
 use baton_columns::{Batch, Column, Int, Ints, Selection, hash_rows, shard_of, simd, with_ints};
 use baton_plan::Partitioning;
 
@@ -19,6 +21,13 @@ pub struct Summary {
     /// If the table is partitioned by range: the least and the greatest key of each stretch of its keys. They ascend,
     /// and do not overlap.
     pub ranges: Vec<(i64, i64)>,
+}
+
+/// The positions of the keys that are in some requests, one request after another.
+pub(super) enum Asked {
+    Each(Vec<Id>),
+    /// None is empty, and each is within one request.
+    Stretches(Vec<Range<Id>>),
 }
 
 /// What all workers hold of a table.
@@ -47,38 +56,42 @@ impl Directory {
         Self { cache, ..self }
     }
 
-    /// The requests for some distinct keys; and the position of each key that is in them, one request after another.
-    pub(super) fn address(&self, spec: &FetchSpec, keys: &Batch) -> (Vec<(usize, Batch)>, Vec<Id>) {
-        let (mut requests, mut asked) = (Vec::new(), Vec::with_capacity(keys.rows()));
+    /// The requests for some distinct keys, and which those are.
+    pub(super) fn address(&self, spec: &FetchSpec, keys: &Batch) -> (Vec<(usize, Batch)>, Asked) {
+        let mut requests = Vec::new();
         let holders = (0..self.summaries.len()).filter(|&worker| self.summaries[worker].keys > 0);
-        match &spec.partitioning {
+        let asked = match &spec.partitioning {
             Partitioning::Hash(parts) => {
                 let hashes = hash_rows(keys.project(parts).columns(), keys.rows());
                 let owner = |&hash| self.owners[shard_of(hash, self.owners.len())] as u32;
                 let Buckets { rows, starts } =
                     Buckets::new(&Vec::from_iter(hashes.iter().map(owner)), self.summaries.len());
                 let keys = if spec.has_sorted_key { int_keys(ints_of(keys.column(0)).clone()) } else { keys.clone() };
+                let mut asked = Vec::with_capacity(keys.rows());
                 for worker in holders {
                     let own = &rows[starts[worker] as usize..starts[worker + 1] as usize];
                     asked.extend(own);
                     requests.push((worker, keys.take(&Selection::new(own.to_vec()))));
                 }
+                Asked::Each(asked)
             }
             Partitioning::Range => {
+                let mut stretches = Vec::new();
                 for worker in holders {
                     let mut own = Vec::new();
                     for (least, greatest, shift) in with_shifts(&self.summaries[worker].ranges) {
                         with_ints!(ints_of(keys.column(0)), |keys| {
                             let first = keys.partition_point(|key| key.wide() < least);
                             let end = first + keys[first..].partition_point(|key| key.wide() <= greatest);
-                            asked.extend(first as Id..end as Id);
+                            stretches.extend((first < end).then_some(first as Id..end as Id));
                             simd::extend(&mut own, &keys[first..end], move |key| key.wide().wrapping_sub(shift));
                         });
                     }
                     requests.push((worker, int_keys(Ints::new(own).narrowed())));
                 }
+                Asked::Stretches(stretches)
             }
-        }
+        };
         requests.retain(|(_, keys)| keys.rows() > 0);
         (requests, asked)
     }

@@ -1,9 +1,12 @@
 //! The answers to a window's question, put together so that each of its rows finds its matches.
 
+use std::ops::Range;
+
 use baton_columns::{Batch, Column, Int, RowPacking, Selection, simd, with_ints};
 
 use super::{
     Answer, FetchSpec,
+    directory::Asked,
     distinct::{KeyIds, ints_of},
     reuse::Cached,
 };
@@ -24,8 +27,16 @@ pub(super) enum Matches {
 }
 
 impl Matches {
-    /// `asked` has the position in `keys` of each key that the answers are to.
-    pub fn new(spec: &FetchSpec, keys: &Batch, ids: &mut KeyIds, asked: Vec<Id>, answers: Vec<Answer>) -> Self {
+    /// The answers are to those of the `keys` that were `asked`.
+    pub fn new(spec: &FetchSpec, keys: &Batch, ids: &mut KeyIds, asked: Asked, answers: Vec<Answer>) -> Self {
+        let asked = match asked {
+            Asked::Stretches(stretches) if let Some(pieces) = in_order_of_keys(keys.rows(), &stretches, &answers) => {
+                let (packing, rows) = RowPacking::pack(&pieces);
+                return Self::Unique(packing, rows);
+            }
+            Asked::Stretches(stretches) => stretches.into_iter().flatten().collect(),
+            Asked::Each(asked) => asked,
+        };
         let key_of_row = key_of_each_row(asked, &answers);
         if key_of_row.is_empty() {
             return Self::Grouped(Batch::empty(&spec.schema), vec![0; keys.rows() + 1]);
@@ -95,13 +106,35 @@ pub(super) fn join_row_by_row(
     matcher.push_found(left, &beside, ids, true, rows_of, next)
 }
 
+/// The answers' rows, if each of the `keys` was asked of one worker and has one row there, as a foreign key has. A key's id
+/// is then the number of its row already.
+fn in_order_of_keys(keys: usize, stretches: &[Range<Id>], answers: &[Answer]) -> Option<Vec<Batch>> {
+    (keys > 0 && answers.iter().all(has_one_row_each)).then_some(())?;
+    let (mut stretches, mut pieces) = (stretches.iter(), Vec::new());
+    for Answer { rows, .. } in answers {
+        let mut first = 0;
+        while first < rows.rows() {
+            let stretch = stretches.next()?;
+            pieces.push((stretch, rows.slice(first, stretch.len())));
+            first += stretch.len();
+        }
+    }
+    pieces.sort_unstable_by_key(|(stretch, _)| stretch.start);
+    let end = pieces.iter().try_fold(0, |end, (stretch, _)| (stretch.start == end).then_some(stretch.end))?;
+    (end as usize == keys).then(|| pieces.into_iter().map(|(_, rows)| rows).collect())
+}
+
+fn has_one_row_each(answer: &Answer) -> bool {
+    let counts = ints_of(answer.counts.column(0));
+    (counts.min(), counts.max()) == (1, 1)
+}
+
 fn key_of_each_row(asked: Vec<Id>, answers: &[Answer]) -> Vec<Id> {
-    let all_counts = || answers.iter().map(|answer| ints_of(answer.counts.column(0)));
-    if all_counts().all(|counts| (counts.min(), counts.max()) == (1, 1)) {
+    if answers.iter().all(has_one_row_each) {
         return asked;
     }
     let (mut asked, mut keys) = (asked.into_iter(), Vec::new());
-    for counts in all_counts() {
+    for counts in answers.iter().map(|answer| ints_of(answer.counts.column(0))) {
         with_ints!(counts, |counts| for (count, key) in counts.iter().zip(&mut asked) {
             keys.extend(std::iter::repeat_n(key, count.wide() as usize));
         });

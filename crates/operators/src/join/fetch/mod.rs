@@ -32,17 +32,16 @@ use baton_columns::{Batch, Column, Kernels, is_stored_as_ints};
 use baton_plan::{JoinKind, Partitioning, Pipe, has_floats};
 use parking_lot::Mutex;
 
+use self::{directory::Asked, distinct::KeyIds, matches::Matches, reuse::Cached};
 pub use self::{
     directory::{Directory, Summary},
     holder::{Answer, Holder},
     reuse::MatchCache,
 };
-use self::{distinct::KeyIds, matches::Matches, reuse::Cached};
 use super::{JoinSpec, Matcher};
 use crate::{
     Result,
     coalesce::{Read, read_by},
-    keys::Id,
     lane::{Downstream, Operation},
 };
 
@@ -178,8 +177,8 @@ struct Window {
 }
 
 enum Progress {
-    /// With the distinct keys, and the positions of those in the requests, one request after another.
-    Asked(Batch, Vec<Id>, Arc<Mutex<Option<Vec<Answer>>>>),
+    /// With the distinct keys.
+    Asked(Batch, Asked, Arc<Mutex<Option<Vec<Answer>>>>),
     Answered(Matches),
 }
 
