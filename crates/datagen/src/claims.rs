@@ -9,7 +9,7 @@ use arrow::{
 
 use crate::{
     DAYS, Spec, Table,
-    draw::{Draw, exp2, exponential, log2, scale, whole},
+    draw::{Draw, exp2, exponential, least, log2, scale, whole},
     loops::{map, zip},
     tables::{crooked, ints, longs, tenure, words},
 };
@@ -82,7 +82,7 @@ impl<'a> Claims<'a> {
             let count = u32::try_from(Table::Providers.row_count(self.spec)).expect("claims have a limit");
             let (doublings, last) = (log2(f64::from(count) + 1.0), i64::from(count) - 1);
             let [way, which, place] = [2, 3, 14].map(|salt| self.draw(salt));
-            let by_fame = map(&self.units(3), move |u| (whole(exp2(doublings * u)) - 1).max(0).min(last));
+            let by_fame = map(&self.units(3), move |u| whole(least(exp2(doublings * u).floor() - 1.0, last as f64)));
             // It is negative for a claim that goes by fame.
             let near = zip(self.ids, self.policies(), move |id, policy| {
                 let near = place.below(count, policy) + which.below(3, id);

@@ -5,6 +5,9 @@
 
 use std::f64::consts::{LN_2, LOG2_E, SQRT_2};
 
+/// Added to a whole number below this, it leaves that number in the low bits.
+const UNITS: f64 = (1_u64 << 52) as f64;
+
 /// One independent random number for each id.
 #[derive(Clone, Copy)]
 pub(crate) struct Draw(u64);
@@ -24,7 +27,8 @@ impl Draw {
     /// Uniform between 0 and 1, and never either.
     #[inline(always)]
     pub fn unit(self, id: i64) -> f64 {
-        ((self.bits(id) >> 11) as i64 | 1) as f64 / (1_u64 << 53) as f64
+        // An odd multiple of 2^-53. The bits are a number between 1 and 2, from which almost 1 is taken, exactly.
+        f64::from_bits(1.0_f64.to_bits() | self.bits(id) >> 12) - (1.0 - f64::EPSILON / 2.0)
     }
 
     /// Uniform in `0..count`.
@@ -51,15 +55,19 @@ pub(crate) fn exponential(mean: f64, unit: f64) -> i64 {
 /// The place of `fraction` in `0..count`.
 #[inline(always)]
 pub(crate) fn scale(count: u64, fraction: f64) -> i64 {
-    whole(count as f64 * fraction).min(count as i64 - 1)
+    whole(least(count as f64 * fraction, (count - 1) as f64))
 }
 
-/// `x as i64` for a number between 0 and 10^18. The cast itself would keep a loop from using vector instructions.
+/// `x as i64` for a number below 2^52, and zero for a negative one. AVX2 has no such cast.
 #[inline(always)]
 pub(crate) fn whole(x: f64) -> i64 {
-    let x = if x > 0.0 { x } else { 0.0 };
-    // SAFETY: the number is within the range of an `i64`, and is not NaN.
-    unsafe { (if x < 1e18 { x } else { 1e18 }).to_int_unchecked() }
+    ((if x > 0.0 { x } else { 0.0 }.floor() + UNITS).to_bits() - UNITS.to_bits()) as i64
+}
+
+/// Unlike `f64::min`, it is one instruction.
+#[inline(always)]
+pub(crate) fn least(a: f64, b: f64) -> f64 {
+    if a < b { a } else { b }
 }
 
 #[inline(always)]
@@ -73,23 +81,24 @@ fn mix(mut x: u64) -> u64 {
 #[inline(always)]
 pub(crate) fn log2(x: f64) -> f64 {
     // With x = m * 2^e and m near 1, the series of ln m = 2 atanh((m - 1) / (m + 1)) needs few terms.
-    let exponent = (x.to_bits() as i64 - (SQRT_2 / 2.0).to_bits() as i64) >> 52;
-    let m = f64::from_bits((x.to_bits() as i64 - (exponent << 52)) as u64);
+    let biased = (x.to_bits() + (1.0_f64.to_bits() - (SQRT_2 / 2.0).to_bits())) >> 52;
+    let exponent = f64::from_bits(UNITS.to_bits() | biased) - (UNITS + 1023.0);
+    let m = f64::from_bits(x.to_bits() + 1.0_f64.to_bits() - (biased << 52));
     let s = (m - 1.0) / (m + 1.0);
     let z = s * s;
     let series = (1.0 + z * (1.0 / 3.0)) + z * z * (1.0 / 5.0 + z * (1.0 / 7.0) + z * z * (1.0 / 9.0));
-    exponent as f64 + 2.0 * LOG2_E * s * series
+    exponent + 2.0 * LOG2_E * s * series
 }
 
 /// Two to a power between -1000 and 1000, to about eight digits.
 #[inline(always)]
 pub(crate) fn exp2(x: f64) -> f64 {
-    let whole = whole(x + 1024.5) - 1024;
-    let y = (x - whole as f64) * LN_2;
+    let whole = (x + 1024.5).floor() - 1024.0;
+    let y = (x - whole) * LN_2;
     let z = y * y;
     let low = (1.0 + y) + z * (1.0 / 2.0 + y * (1.0 / 6.0));
     let high = (1.0 / 24.0 + y * (1.0 / 120.0)) + z * (1.0 / 720.0 + y * (1.0 / 5040.0));
-    (low + z * z * high) * f64::from_bits(((whole + 1023) as u64) << 52)
+    (low + z * z * high) * f64::from_bits((whole + (UNITS + 1023.0)).to_bits() << 52)
 }
 
 #[cfg(test)]
