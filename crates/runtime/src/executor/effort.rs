@@ -19,7 +19,7 @@ pub(super) enum Purpose {
     /// Rows that change hands while someone waits for them. The job is brief, and interrupts the run's others: a copy has many
     /// such jobs in a row, and one step of a first version may take seconds.
     Moving,
-    /// Rows that are given away or copied whenever the loop leaves a thread idle.
+    /// Rows that are given away, copied or read ahead whenever the run leaves a thread idle.
     Giving,
     /// Compiling a version's rules. That goes ahead of the run's other jobs.
     Binding,

@@ -1,51 +1,138 @@
-//! A stage that reads from a bucket asks for its first splits while it still waits for the tables that it joins them to.
+//! A stage begins on its first splits while it still waits for the tables that it joins them to.
 //!
-//! Large ones wait until this worker has read the earlier inputs. Those would otherwise queue behind them, and the store
-//! still be idle while all workers build their tables. See journal/a-head-start-for-the-load.md.
+//! From a bucket it asks for them. Large ones wait until this worker has read the earlier inputs. Those would otherwise
+//! queue behind them, and the store still be idle while all workers build their tables. See
+//! journal/a-head-start-for-the-load.md.
+//!
+//! Any other source it decodes, on threads that would be idle. It does so only while the cache keeps the columns, so that
+//! they take no memory that they would not take anyway. A failure waits with the rows, for the lane that would have met it.
 
-use std::{convert::Infallible, future::pending, sync::Arc};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
-use baton_plan::{EdgeId, Source, StageId};
+use baton_columns::{Batch, Column};
+use baton_host::Shared;
+use baton_plan::{EdgeId, Scope, Source, Stage, StageId};
+use baton_protocol::BEFORE_LOOP;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{
+    effort::Purpose,
     lane::{Feed, Slot},
     scan,
     stage::awaits_bucket,
     version::Opened,
 };
-use crate::message::Piece;
+use crate::{
+    message::{Fault, Piece},
+    meter::Tally,
+};
 
 /// So much holds up no other read for long.
 const FEW_BYTES: u64 = 16 << 20;
+/// The decoded rows of all stages take at most this part of the memory for tables, as they cannot make way for those.
+const MEMORY_PART: u64 = 8;
 
-/// The splits that are on their way, each with the edges for which its rows are not wanted.
 #[derive(Default)]
-pub(super) struct HeadStart(Mutex<Vec<(Piece, Vec<EdgeId>, Feed)>>);
+pub(super) struct HeadStart {
+    /// The splits that have been begun, each with the edges for which its rows are not wanted.
+    begun: Mutex<Vec<(Piece, Vec<EdgeId>, Feed)>>,
+    is_over: Shared<bool>,
+    decoded_bytes: AtomicU64,
+}
+
+/// A split that is being decoded.
+struct Decoding {
+    decoded: Vec<Result<Batch, Fault>>,
+    rest: Feed,
+    has_ended: bool,
+}
 
 impl HeadStart {
-    /// Opens a split for each of so many lanes. A later epoch has kept some rows, and its lanes would want other columns.
-    pub async fn open(&self, opened: &Arc<Opened>, id: StageId, lanes: usize) -> Infallible {
+    /// The tables have come, or no more rows can wait for them.
+    pub fn end(&self) {
+        self.is_over.update(|is_over| *is_over = true);
+    }
+
+    /// Returns within a batch's time of [`Self::end`]. A later epoch has kept some rows, and its lanes would want other columns.
+    pub async fn run(self: &Arc<Self>, opened: &Arc<Opened>, id: StageId, lanes: usize) {
         let Opened { executor, work, read_stages, .. } = &**opened;
         let (plan, start) = (&executor.plan, &executor.start);
-        if awaits_bucket(executor, id) && start.epoch == 1 && !start.is_standby {
-            let is_reader = |stage: &&StageId| matches!(plan.stages[**stage].source, Source::Inputs { .. });
-            let earlier = Vec::from_iter(work.stages.keys().filter(|&&stage| stage < id).filter(is_reader));
-            let first = work.stages[&id].iter().take(lanes).take_while(|piece| **piece != Piece::EndOfWave);
-            let first = Vec::from_iter(first);
-            let bytes = |piece: &&Piece| if let Piece::Split(_, split) = piece { split.bytes() } else { 0 };
-            if first.iter().map(bytes).sum::<u64>() > FEW_BYTES {
-                read_stages.until(|read| earlier.iter().all(|stage| read.contains(stage))).await;
-            }
-            let live = opened.live_edges(id);
-            let is_unwanted = |edge: &EdgeId| plan.edges[*edge].from == id && !live.contains(edge);
-            let unwanted = Vec::from_iter((0..plan.edges.len()).filter(is_unwanted));
-            for piece in first {
-                let feed = scan::open(executor, id, piece.clone(), &unwanted).await;
-                self.0.lock().push((piece.clone(), unwanted.clone(), feed));
+        let is_reader = |stage: &Stage| matches!(stage.source, Source::Inputs { .. }) && stage.scope == Scope::Once;
+        if self.is_over() || !is_reader(&plan.stages[id]) || start.epoch != 1 || start.is_standby || start.is_tight {
+            return;
+        }
+        let is_bucket = awaits_bucket(executor, id);
+        let pieces = work.stages[&id].iter().take_while(|piece| **piece != Piece::EndOfWave);
+        let pieces = Vec::from_iter(pieces.take(if is_bucket { lanes } else { usize::MAX }).cloned());
+        let bytes = |piece: &Piece| if let Piece::Split(_, split) = piece { split.bytes() } else { 0 };
+        if !is_bucket || pieces.iter().map(bytes).sum::<u64>() > FEW_BYTES {
+            let earlier = work.stages.keys().filter(|&&stage| stage < id && is_reader(&plan.stages[stage]));
+            let earlier = Vec::from_iter(earlier.copied());
+            tokio::select! {
+                biased;
+                () = self.is_over.until(|is_over| *is_over) => return,
+                () = read_stages.until(|read| earlier.iter().all(|stage| read.contains(stage))) => {}
             }
         }
-        pending().await
+        let live = opened.live_edges(id);
+        let is_unwanted = |edge: &EdgeId| plan.edges[*edge].from == id && !live.contains(edge);
+        let unwanted = &Vec::from_iter((0..plan.edges.len()).filter(is_unwanted));
+        let waits = |stage: &&Stage| is_reader(stage) && !(stage.lookups().is_empty() && stage.fetches().is_empty());
+        let waiting_stages = plan.stages.iter().filter(waits).count().max(1);
+        let most_bytes = executor.memory.table_bytes() / MEMORY_PART / waiting_stages as u64;
+        let begin = |piece: Piece| async move {
+            if self.is_over() {
+                return;
+            }
+            let feed = scan::open(executor, id, piece.clone(), unwanted).await;
+            let feed = if is_bucket { Some(feed) } else { self.decode(opened, id, feed, most_bytes).await };
+            self.begun.lock().extend(feed.map(|feed| (piece, unwanted.clone(), feed)));
+        };
+        let at_once = if is_bucket { 1 } else { lanes.min(executor.host.runtime.threads()) };
+        stream::iter(pieces).for_each_concurrent(at_once, begin).await;
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_over.peek(|is_over| *is_over)
+    }
+
+    /// Gives the same rows; or none if a job has failed, and the lane must begin again.
+    async fn decode(self: &Arc<Self>, opened: &Arc<Opened>, id: StageId, rest: Feed, most_bytes: u64) -> Option<Feed> {
+        let mut split = Decoding { decoded: Vec::new(), rest, has_ended: false };
+        while !(split.has_ended || self.is_over()) {
+            let (this, executor) = (self.clone(), opened.executor.clone());
+            let step = move || {
+                let mut tally = Tally::default();
+                while !(split.has_ended || this.is_over()) {
+                    let next = tally.read_early(|| split.rest.next());
+                    split.has_ended = next.is_none();
+                    if next.as_ref().is_some_and(|batch| !this.has_room_after(batch, most_bytes)) {
+                        this.end();
+                    }
+                    split.decoded.extend(next);
+                    if executor.host.runtime.has_waiting_jobs() {
+                        break;
+                    }
+                }
+                executor.meter.add_step(id, BEFORE_LOOP, tally);
+                Ok::<_, Fault>(split)
+            };
+            let stepped = opened.executor.compute_for(Purpose::Giving, BEFORE_LOOP, Some(id), step).await;
+            split = stepped.inspect_err(|_| self.end()).ok()?;
+        }
+        Some(Box::new(split.decoded.into_iter().chain(split.rest)))
+    }
+
+    fn has_room_after(&self, batch: &Result<Batch, Fault>, most_bytes: u64) -> bool {
+        let is_kept = |column: &Column| column.is_shareable() || column.as_constant().is_some();
+        batch.as_ref().is_ok_and(|batch| {
+            let bytes = batch.bytes() as u64;
+            batch.columns().iter().all(is_kept) && self.decoded_bytes.fetch_add(bytes, Relaxed) + bytes < most_bytes
+        })
     }
 }
 
@@ -53,7 +140,7 @@ impl Slot {
     /// The rows of a split, for one of its lanes.
     pub async fn open_split(&self, piece: Piece) -> Feed {
         let unwanted = self.unwanted_edges();
-        let begun = self.head_start.0.lock().extract_if(.., |it| it.0 == piece).next();
+        let begun = self.head_start.begun.lock().extract_if(.., |it| it.0 == piece).next();
         match begun.filter(|(_, then, _)| *then == unwanted) {
             Some((.., feed)) => feed,
             None => scan::open(&self.opened.executor, self.stage, piece, &unwanted).await,

@@ -13,7 +13,7 @@ use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
     StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
+    future::{join, join_all, try_join_all},
     stream,
 };
 use parking_lot::Mutex;
@@ -106,13 +106,11 @@ pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
     let head_start = Arc::new(HeadStart::default());
     let awaited = async {
         let lookups = Vec::from_iter(outline.lookups.iter().map(|&table| executor.tables.get(table, version)));
-        (join_all(lookups).await, executor.directories(id, lanes_at_once(executor, id)).await)
+        let awaited = (join_all(lookups).await, executor.directories(id, lanes_at_once(executor, id)).await);
+        head_start.end();
+        awaited
     };
-    let (lookups, directories) = tokio::select! {
-        biased;
-        awaited = awaited => awaited,
-        never = head_start.open(opened, id, lanes_at_once(executor, id)) => match never {},
-    };
+    let ((lookups, directories), ()) = join(awaited, head_start.run(opened, id, lanes_at_once(executor, id))).await;
     let has_lasting_source = match stage.source {
         Source::Table(table) if !executor.start.is_tight => {
             executor.tables.get(table, version).await.iter().all(|part| part.loading_bytes() == 0)
