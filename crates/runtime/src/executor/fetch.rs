@@ -4,7 +4,7 @@
 //! answers until each of them has said that it is done. An answer depends on no rows in motion, and its job goes ahead
 //! of every lane's. So a lane that waits for one cannot be part of a deadlock.
 //!
-//! These messages take no credit. They are bounded by the askers, each of which has few requests under way at once.
+//! These messages take no credit. They are bounded by the askers, each of whose lanes has one window under way at once.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,7 +23,7 @@ use baton_protocol::{BEFORE_LOOP, Rank};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::{Executor, version::Opened};
 use crate::{
@@ -33,20 +33,18 @@ use crate::{
 
 /// While one lane waits for its answers, others use the thread.
 pub(super) const LANES_PER_THREAD: usize = 3;
-/// The most requests that a worker has under way. It bounds the responses that can arrive at the same moment.
-const MOST_REQUESTS: usize = 64;
 /// The windows of a stage's lanes take at most about this part of the memory for tables.
 const MEMORY_PART: u64 = 4;
 /// One job answers requests of about this size in all.
 const JOB_BYTES: usize = 128 << 10;
 
+#[derive(Default)]
 pub(super) struct Fetches {
     /// What each worker has said that it holds.
     summaries: Shared<BTreeMap<FetchId, BTreeMap<Rank, Summary>>>,
     inboxes: Shared<BTreeMap<FetchId, Inbox>>,
     /// The requests of others that no thread has begun to answer.
     unanswered: AtomicUsize,
-    permits: Semaphore,
     awaited: Mutex<Awaited>,
 }
 
@@ -76,13 +74,6 @@ pub(super) struct Asking {
 
 /// The same with its responses, which have yet to be decoded.
 pub(super) struct Answered(Asking, Vec<(Bytes, Bytes)>);
-
-impl Default for Fetches {
-    fn default() -> Self {
-        let (summaries, inboxes, unanswered, awaited) = Default::default();
-        Self { summaries, inboxes, unanswered, permits: Semaphore::new(MOST_REQUESTS), awaited }
-    }
-}
 
 impl Fetches {
     /// Whether another worker is waiting for this one to answer.
@@ -166,7 +157,6 @@ impl Executor {
     pub(super) async fn ask(self: &Arc<Self>, mut asking: Asking) -> Answered {
         let fetch = (asking.stage, asking.question.fetch);
         let request = async |(to, keys): (Rank, Bytes)| {
-            let _permit = self.fetches.permits.acquire().await;
             let (sender, response) = oneshot::channel();
             let number = {
                 let Awaited { last_number, responses } = &mut *self.fetches.awaited.lock();

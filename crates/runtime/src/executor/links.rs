@@ -12,6 +12,8 @@ use super::Executor;
 use crate::message::{Body, Fault, Forward, Message, RetryableFailure, SinkStep};
 
 const ROOM_CHECK: Duration = Duration::from_millis(20);
+/// A shorter message is copied into its envelope, as the link would copy it anyway.
+const LEAST_SHARED_BYTES: usize = 4 << 10;
 
 impl Executor {
     /// Sends a message to a worker of the epoch, behind all earlier ones of its [stream](Message::stream).
@@ -22,12 +24,16 @@ impl Executor {
         let message = Message { fence: self.start.fence, from, body };
         let (stream, huge_rows) = (message.stream(to), huge_rows(&message.body));
         if hop == to && !huge_rows.is_empty() {
-            return self.link(to).send(stream, &message.encode_sharing(&huge_rows));
+            // It must not pass what lingers.
+            return self.send_unhurried(to, stream, message.encode_sharing(&huge_rows));
         }
         // No order is lost if other tasks run meanwhile: each sink has its own, and a channel stays locked.
         let is_large = matches!(message.body, Body::Sink { .. }) || !huge_rows.is_empty();
         let encoded = in_place(if is_large { codec::size(&message) } else { 0 }, || message.encode());
-        self.hand_on(hop, from, Forward { to, stream, message: encoded });
+        match gateways {
+            Some(_) => self.hand_on(hop, from, Forward { to, stream, message: encoded }),
+            None => self.link(to).send(stream, &[encoded]),
+        }
     }
 
     /// Waits until a message of this size can go to a worker. Credit counts in whole rows, and the answers to a fetch take
@@ -54,10 +60,11 @@ impl Executor {
     fn hand_on(self: &Arc<Self>, hop: Rank, from: Rank, forward: Forward) {
         let stream = forward.stream;
         if hop == forward.to {
-            return self.link(hop).send(stream, &[forward.message]);
+            return self.send_unhurried(hop, stream, vec![forward.message]);
         }
+        let shared = Vec::from_iter((forward.message.len() >= LEAST_SHARED_BYTES).then(|| forward.message.clone()));
         let message = Message { fence: self.start.fence, from, body: Body::Forward(forward) };
-        self.link(hop).send(stream, &message.encode_sharing(&huge_rows(&message.body)));
+        self.send_unhurried(hop, stream, message.encode_sharing(&shared));
     }
 
     pub(super) fn link(self: &Arc<Self>, to: Rank) -> &Link {
@@ -98,7 +105,6 @@ fn huge_rows(body: &Body) -> Vec<Bytes> {
             .collect(),
         // A state goes to many workers at once.
         Body::Open(open) | Body::OpenRow { open, .. } => codec::worth_sharing(&open.state),
-        Body::Forward(forward) => Vec::from_iter(huge(&forward.message)),
         _ => Vec::new(),
     }
 }

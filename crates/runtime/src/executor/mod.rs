@@ -16,7 +16,7 @@
 //!   `head_start`. A row may stay and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - To other workers: `links`; and in a grid, `relay`, `bundles`, `condense` and `hub`. By `whereabouts`, an empty exchange sends nothing.
+//! - To other workers: `links`; and in a grid, `linger`, `relay`, `bundles`, `condense` and `hub`. By `whereabouts`, an empty exchange sends nothing.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
@@ -43,6 +43,7 @@ mod hindrance;
 mod hub;
 mod inlet;
 mod lane;
+mod linger;
 mod links;
 mod machines;
 mod outbox;
@@ -148,6 +149,8 @@ pub struct Executor {
     inlets: Inlets,
     tables: Tables,
     fetches: Fetches,
+    /// If there are gateways.
+    lingering: Option<linger::Lingering>,
     sinks: Sinks,
     skippers: skipping::Skippers,
     sharing: sharing::Sharing,
@@ -244,6 +247,7 @@ impl Executor {
             outlines: plan.stages.iter().map(outline::Outline::of).collect(),
             hub: Hub::default(),
             fetches: Fetches::default(),
+            lingering: topology.gateways.is_some().then(linger::Lingering::new),
             inlets: Inlets::new(&topology, memory.clone(), start.first),
             keys: memory.key_cache(),
             sent_columns: SentColumns::new(&topology, start.worker_group.len()),
@@ -295,6 +299,9 @@ impl Executor {
             executor.spawn(executor.clone().watch_coordinator());
         }
         executor.spawn(executor.clone().report_hindrances());
+        if executor.lingering.is_some() {
+            executor.spawn(executor.clone().release_lingering());
+        }
         if !executor.start.is_tight && !executor.start.is_frugal && !executor.start.is_standby {
             executor.spawn(executor.clone().keep_unspilling());
         }
@@ -494,6 +501,8 @@ impl Executor {
             Purpose::Giving => u64::MAX,
             _ => self.rank_of_job(version, stage),
         };
+        let is_loading = matches!(purpose, Purpose::Preparing) && !self.is_prepared();
+        let _job = self.lingering.as_ref().filter(|_| is_loading).map(linger::Lingering::begin_job);
         let (meter, runtime) = (self.meter.clone(), self.host.runtime.clone());
         let permit = self.executors.isolate(&self.start.crash_scope).await;
         let waiting = self.waiting_jobs.add(rank);
