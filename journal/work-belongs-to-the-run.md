@@ -81,6 +81,8 @@ The steps are in the order in which to take them. Each can land alone. None has 
 
 ### A. What an epoch has done
 
+Steps 1, 3 and 5, the shards of step 6, and the simulator's part were [done in a simpler way](copies-in-place-of-work.md).
+
 1. **Move splits during the load (G12, G13).** `policy::decide` has only `Stay` and `Switch` before the loop, and nothing says which splits are finished. But parts are in the cache as soon as their lanes end, and `handover::copy` works within one epoch.
    Have `NextSplit` carry the keys that the asker has finished, so that `SplitPool` has a state for each split: `Waiting`, `Reading(rank)` or `Done(holders)`. Make that a pure type, with tests that forge a double grant and a finish by a stranger.
    A leaver then gets no more splits, its `Done` ones are copied to the stayers with the least, and the epoch switches when it has none that it alone holds. `Executor::lent` must no longer wait for the end of the preparation.

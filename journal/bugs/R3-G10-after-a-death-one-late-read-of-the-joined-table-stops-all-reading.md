@@ -1,17 +1,13 @@
 # G10: after a death, no worker reads a claim until the last lost split of `policies` has been fetched again
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Docs/architecture.md, "a new epoch repeats little but the dead worker's share"; and journal/a-head-start-for-the-load.md,
-by which a stage asks for its first splits while it waits for the tables that it joins them to.
+**How it showed.** `calibrate` loaded on 16 workers, and one died. While one read of `policies` was 8 s late, no worker asked the store for a claim.
 
-**History.** `calibrate` loads on 16 workers, and one dies. One of the reads that make up for it is 8 s late. If that is a read of
-`policies`, the store gets no request for claims from any worker in that time. On the fleet a death loses 40 files of
-`policies`, on 50 servers, so most epochs began by waiting for a slow one, with all other workers and servers idle.
+**Cause.** A stage opens no split before the tables that it joins are whole. Its head start worked only in a run's first epoch, as it did not know which edges a split had kept.
 
-**Control.** The late read is one of claims. The others go on.
+**Fix.** The head start and the lanes now find those edges by the same functions, in every epoch. In the check's scene 13% of the claims came during the 8 s, against 23% when the late read was one of claims. It is still only a split for each lane: no row can be joined before its table is whole.
 
-**Cause.** `Executor::directories` (runtime/executor/fetch.rs) waits until every worker has its whole part of the fetched table,
-and `stage::slot` opens no split before that. `HeadStart::open` (head_start.rs) works only in a run's first epoch.
+**Test.** `tests/faults/test_copied_work.py::test_after_a_death_the_larger_table_is_asked_for_while_the_joined_one_is_late`.
 
-**Test.** `scripts/known-bugs G10`, which is expected to fail.
+**Cost.** None that is known.

@@ -1,19 +1,13 @@
 # G12: a machine that gets SIGTERM during a load reads on for 25 s, hands nothing over, and is not used when it is back
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Docs/architecture.md, "When a machine stops, drains, returns or stays slow, a standby epoch copies or reads the
-rows that change hands", and "The loop waits only for rows that were lost without notice".
+**How it showed.** One of 16 workers got SIGTERM 15 s into a load of 60 s. It read on until it exited, and all that it had read was fetched again. The run did not take it back, and on the day it shrank from 384 workers to 288.
 
-**History.** 16 workers load a table for 60 s. One gets SIGTERM after 15 s, and is started again as soon as it has exited, as in
-the manual's upgrade. It goes on taking splits until it exits, and its exit ends the epoch as a death would. All that it
-has read is fetched again, also what it has on its disk, as the run stays without it until the loop has begun. On the day
-that happened 15 times, and the run shrank from 384 workers to 288.
+**Cause.** Only a standby copied rows, and none began before the loop. A recovery stopped looking for workers once it had enough.
 
-**Control.** The same load without the restart.
+**Fix.** While a run loads, its coordinator has each split that a leaver finishes copied to a worker that stays. A run that has saved nothing takes all the workers that it can get in each epoch. In the check's scene 8 of the leaver's 80 row groups were fetched again. [The reasons](../copies-in-place-of-work.md#a-leaver-during-the-load).
 
-**Cause.** `policy::decide` (coordinator/target/policy.rs) has no step but `Stay` or `Switch` before the loop, so finished
-splits are never copied then. `SplitPool::take` (coordinator/work_stealing.rs) gives splits to a leaver like any other
-worker. `Width::enough` (coordinator/worker_group.rs) ends the search for workers without asking who has splits on disk.
+**Test.** `tests/faults/test_copied_work.py::test_a_leaver_hands_its_finished_splits_over_while_the_run_loads`, and the simulator's story `thrift`.
 
-**Test.** `scripts/known-bugs G12`, which is expected to fail.
+**Cost.** The leaver's exit still ends the epoch. If the load ends first, a standby moves the same rows once more.

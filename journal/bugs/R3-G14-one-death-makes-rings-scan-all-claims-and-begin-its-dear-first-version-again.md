@@ -1,17 +1,15 @@
 # G14: one death in 16 makes `rings` scan all claims again, and any new epoch repeats its dear first version
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** the scan is fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Docs/architecture.md, "a new epoch repeats little but the dead worker's share".
+**How it showed.** After one death in 16, all workers scanned all their claims for the lost shard. The next version then learned all its keys anew.
 
-**History.** `rings` is in its loop on 16 workers. One dies. All workers scan all their claims for the one lost shard, and then
-the first version numbers and matches all keys anew. Neither outlasts the epoch, and the next death loses other shards. So
-faults that come closer together than these two and the lost splits' way from the store keep the run from ever saving.
-The costs are in processor time, so a busy host does not change them much. journal/giants-under-churn.md names both.
+**Cause.** A shard has rows of every split, and had no second copy. What operators remember of fixed keys lasts for one epoch.
 
-**Control.** A pause and a resume, which begin an epoch but lose nothing. No claim is scanned. It shows the first version's cost.
+**Fix.** A long loop, or one that has met a fault, gives each shard a second holder on another machine's disk. In the check's scene no claim is scanned after the death. [The reasons](../copies-in-place-of-work.md#second-copies-of-shards).
 
-**Cause.** `Preparation::run_if_wanted` (coordinator/preparation.rs) needs every split for any lost shard, and a shard has no
-second copy. `Executor::join` (runtime/executor/mod.rs) begins each epoch with an empty `KeyCache` and `SentColumns`.
+**Not fixed:** an epoch's first version still learns its keys, which cost six versions more in that scene. A rolling restart now ends fewer epochs instead. [The reasons](../copies-in-place-of-work.md#keys-that-outlive-an-epoch).
 
-**Test.** `scripts/known-bugs G14`, which is expected to fail.
+**Test.** `tests/faults/test_copied_work.py::test_a_death_in_a_long_loop_makes_no_one_scan_for_the_lost_shards`, `crates/coordinator/src/custody.rs`, and the simulator's story `second_copies`.
+
+**Cost.** The loop's shards cross the network once more, and take their size of the cache's disk. The request `Shelve` is new.

@@ -1,17 +1,13 @@
 # G15: versions that are being computed again get nowhere during a rolling restart, as each SIGTERM sends that back to version 1
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** "On SIGTERM a worker hands its rows over while its runs go on ... Its restart is no failure".
+**How it showed.** A run had saved thousands of versions in 25 s amid restarts. Once its files were lost, their replay got nowhere in 75 s of the same restarts.
 
-**History.** A run works for 25 s while one worker after another gets SIGTERM and starts again. Later every copy of its files is lost, and
-a reader asks for them. Under the same restarts they are not back after 75 s. They come only once the restarts have stopped for as long as the
-whole run takes. So a run of hours on a fleet that loses a worker every few minutes stays unreadable, and if it was live it stands still.
+**Cause.** A replay made durable checkpoints, but only a refresh handed the newest to the next epoch.
 
-**Control.** The run itself, which saves thousands of versions amid those restarts.
+**Fix.** The run's record names that checkpoint, and any coordinator goes on from it. [The reasons](../copies-in-place-of-work.md#a-replay).
 
-**Cause.** A replay keeps nothing. `coordinator/src/saver.rs`, `Saver::run`, writes durable checkpoints, and notes the newest in
-`loop_end.replayed`. But only `refresh.rs` hands that to the next epoch, so after any other end `epoch.rs`, `beginning`, starts from the first
-checkpoint. Nor is a leaver relieved: `target/mod.rs`, `Steering::run`, does nothing while `record.missing` is set.
+**Test.** `tests/faults/test_resumed_replays.py`.
 
-**Test.** `scripts/known-bugs G15`, which is expected to fail.
+**Cost.** A write to the catalog for each of a replay's checkpoints, and the field `replayed` in the record. No standby relieves a replay's leaver.

@@ -132,9 +132,11 @@ pub(crate) async fn coordinate(
         let target = course.target();
         let names = placement.as_ref().or(target.as_ref().map(|it| &it.workers)).unwrap_or(&record.workers);
         let mut width = Width::of(&service.fleet, &record, &submission);
+        // No loop waits for newcomers yet, and one that returns may bring rows on its disk.
+        width.enough = if record.saved.is_none() { width.wanted } else { width.enough };
         width.enough = width.enough.min(target.as_ref().map_or(usize::MAX, |it| it.workers.len()));
         let has_loop = placement.is_none() && record.saved.is_some() && record.fruitless_epochs() == 0;
-        let keeps_rows = has_loop && record.missing.is_none() && !course.scans_again();
+        let keeps_rows = has_loop && record.missing.is_none();
         let leavers = if keeps_rows { Leavers::Stay } else { Leavers::Go };
         let gathered = worker_group::gather(service, names, width, &submission, &blocklist, leavers).await;
         let Ok(mut gathered) = gathered else {
@@ -184,7 +186,7 @@ pub(crate) async fn coordinate(
                 claimed.replans.forget();
             }
             Some(RetryableFailure::NoRoom(ref cause)) => claimed.replans.give_up(epoch, record.saved_version(), cause),
-            Some(RetryableFailure::Missing(file)) => claimed.missing = Some(file),
+            Some(RetryableFailure::Missing(file)) => (claimed.missing, claimed.replayed) = (Some(file), None),
             Some(RetryableFailure::Local(ref cause)) if steps > 1 => {
                 claimed.retry_status.cause = Some(cause.as_str().into())
             }

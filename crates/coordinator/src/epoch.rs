@@ -15,8 +15,10 @@ use baton_submission::Submission;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    custody::Custody,
     given::lacks_file,
     given::{Replacements, amendments_of, first_checkpoint},
+    handover,
     lease::{Deposed, Lease, RENEWAL_GAP},
     loop_end::LoopEnd,
     obstacles, old_batches, preparation, probation, progress, refresh, replan,
@@ -125,7 +127,7 @@ impl Coordinating<'_> {
         let (submission, is_newest) = (&*submission, submission.refreshed_for == self.submission.refreshed_for);
         let lost = replay.as_ref().map(|replay| replay.missing.file);
         if lost != record.missing {
-            self.lease.write(|record| record.missing = lost).await?;
+            self.lease.write(|record| record.set_missing(lost)).await?;
         }
         if lost.is_none() && record.is_stopped() {
             self.lease.write(|record| record.coordinator = None).await?;
@@ -136,14 +138,20 @@ impl Coordinating<'_> {
         let setting = Setting { lease: self.lease, submission, is_newest, head: &head, blocklist, crash_scope };
         let (start, began) = (setting.describe(&record, self.worker_group), Instant::now());
         let joined = start::join_all(service, start, self.loop_end.clone()).await;
-        let (executor, holdings) = joined.map_err(|(reporter, cause)| Outcome::RetryableFailure(reporter, cause))?;
+        let (executor, mut holdings) =
+            joined.map_err(|(reporter, cause)| Outcome::RetryableFailure(reporter, cause))?;
         let (start_time, split_pool) = (began.elapsed(), &self.loop_end.split_pool);
         let (keepers, evens_out) = course.for_recovery();
         let (evens_out, is_hurried) = (evens_out || executor.start.is_tight, record.fruitless_epochs() > 2);
+        if record.epoch > 1 {
+            handover::bring_shards(&service.fleet, &executor, &mut holdings).await;
+        }
+        let custody = &Custody::of(&executor.plan, &holdings);
         let recovery = Recovery { keepers: &keepers, evens_out, is_hurried, awaited: &Default::default() };
         let recovery = (record.epoch > 1).then_some(recovery);
         let capacities = course.capacities(&executor, &holdings, &service.executors.slow_workers);
         let work = preparation::share_out(&executor, submission, (holdings, &capacities), &head, recovery, split_pool);
+        handover::copy_ahead(&service.fleet, &executor, split_pool.to_copy()).await;
         if record.epoch > 1 {
             let (sharing_time, (splits, most_splits_each)) = (began.elapsed() - start_time, split_pool.to_read());
             let (run, epoch) = (&record.run.id, record.epoch);
@@ -163,7 +171,7 @@ impl Coordinating<'_> {
         let stop_after = replay.as_ref().map(|replay| replay.saved.head.version);
         *self.loop_end.outdated_first.lock() = Some(head.version + 1).filter(|&first| submission.is_outdated_in(first));
         self.loop_end.begin(&executor, &head, replacements, work);
-        let steering = Steering { setting, executor: &executor, loop_end: &self.loop_end, course, start_time };
+        let steering = Steering { setting, executor: &executor, loop_end: &self.loop_end, course, custody, start_time };
         let has_stream = submission.has_stream();
         let asks_client = submission.has_client() && lost.is_none() && self.lease.stops_after.is_none();
         let retained_versions = executor.plan.graph.retained_versions.filter(|_| self.lease.stops_after.is_none());
@@ -203,7 +211,7 @@ impl Coordinating<'_> {
     async fn beginning(&self, record: &RunRecord) -> Result<Beginning, Reason> {
         let (service, store) = (&self.lease.service, &self.lease.service.store);
         let explain = |missing| lacks_file("an amendment, or its oldest checkpoint, is", &missing);
-        let replayed = self.lease.replayed.lock().take();
+        let replayed = self.lease.replayed.lock().take().or(record.replayed);
         let (head, replay) = match (record.saved, checkpoint_of(store, record).await) {
             (Some(_), Ok(head)) => (head, None),
             (saved, found) => {
@@ -213,8 +221,9 @@ impl Coordinating<'_> {
                     }
                     _ => (first_checkpoint(store, record, self.submission).await.map_err(explain)?, record.oldest),
                 };
+                let is_resumed = record.replayed.is_some() && from == record.replayed;
                 let history = from.map(|from| from.history).unwrap_or_default();
-                (head, saved.zip(found.err()).map(|(saved, missing)| Replay { saved, missing, history }))
+                (head, saved.zip(found.err()).map(|(saved, missing)| Replay { saved, missing, history, is_resumed }))
             }
         };
         let amendments = amendments_of(store, record).await.map_err(explain)?;
@@ -292,7 +301,7 @@ impl Coordinating<'_> {
                 let is_whole = missing.is_none();
                 if is_whole {
                     missed_at = None;
-                    self.lease.write(|record| record.missing = None).await?;
+                    self.lease.write(|record| record.set_missing(None)).await?;
                 }
                 if is_whole == replay.is_some() {
                     return Ok(());

@@ -9,7 +9,7 @@
 //! | `coordinate`, `epoch`, `start`, `lease` | one epoch after another; one of them; its workers' joining; its fenced writes to the record |
 //! | `worker_group`, `sharding`, `forecast` | choosing an epoch's workers and shards, and having them plan early |
 //! | `preparation`, `balance`, `keepers`, `work_stealing`, `streams`, `topics` | who reads which split, before the loop and in it |
-//! | `handover`, `replicas` | copying prepared rows between workers; a replicated table to those that lack it |
+//! | `handover`, `custody`, `replicas` | copying prepared rows between workers; who has which shard; a replicated table to those that lack it |
 //! | `loop_end`, `batch_log`, `inherited_batches`, `saver`, `replay`, `old_batches` | opening versions, recording their batches, saving them, and computing lost ones again |
 //! | `given`, `turns` | the checkpoint that a fork begins with, and amendments; a client's answers |
 //! | `retention`, `refresh`, `errands` | letting old versions go; fixing inputs anew; what the front end is asked to do |
@@ -26,6 +26,7 @@ mod balance;
 mod batch_log;
 mod contents;
 mod coordinate;
+mod custody;
 mod durability;
 mod epoch;
 mod errands;

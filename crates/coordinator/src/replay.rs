@@ -4,6 +4,8 @@
 //! the record names. A replay can fail although the run is sound, for example if a stream's old batches have been
 //! removed. No worker can know that the copies are lost, so the run then pauses until one of them is back. One that has
 //! ended stays as it is, and its readers are told. Only a user can give it up.
+//!
+//! The record names the checkpoint that a replay has come to, so a fault costs it no more than it would cost the run.
 
 use baton_protocol::{
     Digest,
@@ -23,6 +25,8 @@ pub(crate) struct Replay {
     pub missing: Missing,
     /// That of the checkpoint which the epoch begins with.
     pub history: Digest,
+    /// Whether that is the record's [`replayed`](RunRecord::replayed).
+    pub is_resumed: bool,
 }
 
 impl Replay {
@@ -54,6 +58,8 @@ impl Replay {
                     &format!("{obstacle}; from one machine's copy they came out differently"),
                 );
             }
+            // An input may have been mended since the earlier epochs read it.
+            (None, None) if self.is_resumed => record.replayed = None,
             (None, None) => self.give_up(record, Condition::Copy, error),
         }
     }

@@ -125,7 +125,7 @@ impl<'a> Saver<'a> {
                     let end = |record: &mut RunRecord| replay.end(record, saved, ending.as_ref(), unconfirmed.as_ref());
                     return self.record(saved, ending.as_ref(), end).await.map(drop);
                 }
-                *self.loop_end.replayed.lock() = saved;
+                self.note_replayed(saved).await?;
             } else if ending.is_none() && !self.confirm_last_commit().await {
                 overtaken = saved;
                 continue;
@@ -144,6 +144,19 @@ impl<'a> Saver<'a> {
                 let _ = timeout(more, ledger.until(Ledger::wants_saving)).await;
             }
         }
+    }
+
+    /// Any later epoch goes on from this checkpoint of a replay, unless a batch was read that another machine may have otherwise.
+    async fn note_replayed(&self, saved: Option<Saved>) -> Result<(), Deposed> {
+        *self.loop_end.replayed.lock() = saved;
+        if saved.is_none() || self.lease.old_batches.unconfirmed().is_some() {
+            return Ok(());
+        }
+        let change = |record: &mut RunRecord| {
+            record.replayed = saved;
+            self.loop_end.report(record);
+        };
+        self.lease.write(change).await.inspect(|()| self.trace("replayed", self.lease.record().base_version() + 1))
     }
 
     /// Comes between two commits, so that a run whose versions cannot be released pauses, or moves to a worker that can release
@@ -231,8 +244,9 @@ impl<'a> Saver<'a> {
                 continue;
             };
             if let Err(missing) = self.durability.commit((saved.head, &self.head), &change).await? {
-                if self.replay.is_none() {
-                    lease.write(|record| record.missing = Some(missing.file)).await?;
+                match self.replay {
+                    None => lease.write(|record| record.missing = Some(missing.file)).await?,
+                    Some(_) => lease.write(|record| record.replayed = None).await?,
                 }
                 return Ok(false);
             }

@@ -18,6 +18,7 @@ use baton_submission::Submission;
 
 use crate::{
     balance::{Job, Slack, across_machines, balance},
+    handover::Transfer,
     keepers::Keepers,
 };
 
@@ -38,7 +39,7 @@ const TABLE_PART: f64 = 0.75;
 const MOST_HALVINGS: u32 = 3;
 /// A wave is about three of the largest splits for each thread.
 const WAVE_BYTES: u64 = 3 * MAX_SPLIT_BYTES;
-/// Once a failure has cost a run a shuffle that was too short for those, it has waves that are so many times smaller.
+/// Once the run or one of its machines has had a failure, a shuffle that is too short for those has waves that are so many times smaller.
 const RECOVERY_WAVE_DIVISOR: u64 = 8;
 
 /// How an epoch that is not its run's first shares out the splits. A first one makes the shares even, for later runs too.
@@ -94,6 +95,8 @@ pub(crate) struct Assigned {
     pub rank: Rank,
     /// The tables for which that worker has its rows.
     pub kept_in: Vec<(TableId, SplitKey)>,
+    /// Those of its rows that the worker is to get from others before the work begins. It reads the split if that fails.
+    pub to_copy: Vec<Transfer>,
     /// Whether the worker has anything of it, so that no other should read it.
     pub is_cached: bool,
     halvings: u32,
@@ -159,7 +162,18 @@ impl Scan<'_> {
         let (key, kept_in) = (SplitKey::of(&split), Vec::new());
         let in_table = |&table: &TableId| Some((table, key.in_table(self.plan, table, input, &split)?));
         let in_tables = tables.iter().filter_map(in_table).collect();
-        Assigned { input, split, key, in_tables, wave: 0, rank: 0, kept_in, is_cached: false, halvings }
+        Assigned {
+            input,
+            split,
+            key,
+            in_tables,
+            wave: 0,
+            rank: 0,
+            kept_in,
+            to_copy: Vec::new(),
+            is_cached: false,
+            halvings,
+        }
     }
 
     fn halves(&self, whole: &Assigned, tables: &[TableId]) -> Option<[Assigned; 2]> {
@@ -287,7 +301,15 @@ impl Scan<'_> {
                 holders.is_some_and(|holders| holders.contains(&rank)) && !self.recovery.is_some_and(is_awaited)
             };
             split.kept_in = split.in_tables.iter().copied().filter(is_kept).collect();
-            split.is_cached = worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
+            let transfer = |key: &(TableId, SplitKey)| {
+                let from = *rows.get(key).or(groups.get(key)).filter(|holders| !holders.contains(&rank))?.first()?;
+                Some(Transfer { part: Key::split(self.plan, key.0, key.1), from, to: rank })
+            };
+            if self.recovery.is_some() && !self.start.is_standby {
+                split.to_copy = split.in_tables.iter().filter_map(transfer).collect();
+            }
+            let gets_rows = !split.to_copy.is_empty() && split.in_tables.iter().any(|key| rows.contains_key(key));
+            split.is_cached = gets_rows || worth.get(&rank).is_some_and(|&worth| worth > (0, 0));
         }
     }
 
@@ -342,7 +364,9 @@ impl Scan<'_> {
         let targets = Vec::from_iter(self.wanted.iter().copied().filter(is_long));
         let wave_bytes = self.start.tuning.wave_bytes.unwrap_or(if sizing.is_loopback { u64::MAX } else { WAVE_BYTES });
         let bytes: u64 = splits.iter().map(|split| split.split.bytes()).sum();
-        let count = wave_count(bytes / (sizing.workers * sizing.threads) as u64, wave_bytes, self.recovery.is_some());
+        let expects_faults =
+            self.recovery.is_some() || self.start.worker_group.iter().any(|it| it.failures.in_a_row() > 0);
+        let count = wave_count(bytes / (sizing.workers * sizing.threads) as u64, wave_bytes, expects_faults);
         let (count, all) = (count.min(Waves::MOST).min(splits.len()), splits.len());
         if count < 2 || targets.is_empty() {
             return BTreeMap::new();
@@ -382,9 +406,9 @@ impl Holders {
 }
 
 /// For so much input on each thread. If a first epoch has waves, all have the same ones.
-fn wave_count(bytes_each: u64, wave_bytes: u64, is_recovery: bool) -> usize {
+fn wave_count(bytes_each: u64, wave_bytes: u64, expects_faults: bool) -> usize {
     let is_too_short = bytes_each / wave_bytes.max(1) < 2;
-    let wave_bytes = if is_recovery && is_too_short { wave_bytes / RECOVERY_WAVE_DIVISOR } else { wave_bytes };
+    let wave_bytes = if expects_faults && is_too_short { wave_bytes / RECOVERY_WAVE_DIVISOR } else { wave_bytes };
     (bytes_each / wave_bytes.max(1)) as usize
 }
 

@@ -10,7 +10,7 @@ use baton_protocol::Rank;
 use baton_runtime::{Piece, SplitKey, Start, Work};
 use parking_lot::Mutex;
 
-use crate::{balance::Slack, splits::Assignment};
+use crate::{balance::Slack, handover::Transfer, splits::Assignment};
 
 /// See the module. It also knows who ends up with each split whose rows are kept.
 #[derive(Default)]
@@ -26,6 +26,8 @@ struct Pool {
     held_back: BTreeMap<(usize, Rank), Vec<(usize, Piece)>>,
     /// By rank, how many splits it was dealt to read from the source.
     to_read: Vec<usize>,
+    /// See [`Assigned::to_copy`](crate::splits::Assigned::to_copy).
+    to_copy: Vec<Transfer>,
     /// The size of all splits that are scanned, from the source or not.
     scanned_bytes: u64,
     /// That of the splits among them of which their worker has nothing.
@@ -67,6 +69,7 @@ impl SplitPool {
             Vec::from_iter(splits.iter().map(|split| (split.rank, split.in_tables.clone(), split.split.bytes())));
         let scanned_bytes = splits.iter().filter(|it| it.kept_in.len() < wanted).map(|it| it.split.bytes()).sum();
         let unread_bytes = splits.iter().filter(|it| !it.is_cached).map(|it| it.split.bytes()).sum();
+        let to_copy = splits.iter().flat_map(|it| it.to_copy.iter().copied()).collect();
         let mut lists = BTreeMap::<(usize, Rank), (Vec<Piece>, Vec<(usize, Piece)>)>::new();
         for (position, split) in splits.into_iter().enumerate().filter(|(_, split)| split.kept_in.len() < wanted) {
             let (cached, uncached) = lists.entry((split.wave, split.rank)).or_default();
@@ -93,7 +96,9 @@ impl SplitPool {
             }
         }
         let (is_holding_back, shares) = (!held_back.is_empty(), stays.then(|| shares(start, &owners)));
-        self.0.lock().insert(stage, Pool { splits: owners, held_back, to_read, scanned_bytes, unread_bytes, shares });
+        self.0
+            .lock()
+            .insert(stage, Pool { splits: owners, held_back, to_read, to_copy, scanned_bytes, unread_bytes, shares });
         is_holding_back
     }
 
@@ -107,6 +112,11 @@ impl SplitPool {
         let pools = self.0.lock();
         let counts = pools.values().flat_map(|pool| &pool.to_read).copied();
         (counts.clone().sum(), counts.max().unwrap_or(0))
+    }
+
+    /// The rows that workers have of splits which were dealt to others.
+    pub fn to_copy(&self) -> Vec<Transfer> {
+        self.0.lock().values().flat_map(|pool| pool.to_copy.iter().copied()).collect()
     }
 
     /// How much input all stages scan.
@@ -190,6 +200,7 @@ mod tests {
             splits: (0..3 * each).map(|split| (split / each, Vec::new(), 1)).collect(),
             held_back: [((0, 0), (0..held_back).map(|split| (split, Piece::EndOfWave)).collect())].into(),
             to_read: Vec::new(),
+            to_copy: Vec::new(),
             scanned_bytes: 0,
             unread_bytes: 0,
             shares: stays.then(|| (0..3).map(share).collect()),

@@ -152,6 +152,7 @@ impl RunRecord {
             layout: Default::default(),
             retry_status: Default::default(),
             missing: None,
+            replayed: None,
             replay_error: None,
             ..self
         }

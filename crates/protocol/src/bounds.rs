@@ -170,6 +170,7 @@ mod tests {
             },
             saved: Some(Saved { head: file, history: DIGEST }),
             oldest: Some(Saved { head: file, history: DIGEST }),
+            replayed: Some(Saved { head: file, history: DIGEST }),
             // The most versions in flight, and those that are pinned ahead of them.
             batches: (0..1024 + 16).map(|version| (MOST - version, DIGEST)).collect(),
             amendments: Amendments { earlier: Some(DIGEST), recent: vec![amendment; MAX_RECENT_AMENDMENTS] },

@@ -106,7 +106,7 @@ impl RunRecord {
     /// The same, for an epoch that could not compute the saved versions again. That says nothing about their copies,
     /// which may only be away, so the run is paused and not failed. One that has ended stays as it is.
     pub fn give_up_replay(&mut self, condition: Condition, error: &str) {
-        self.replay_error = Some(error.into());
+        (self.replay_error, self.replayed) = (Some(error.into()), None);
         self.pause_until(condition, lost_versions(None, error));
     }
 

@@ -120,6 +120,9 @@ pub struct RunRecord {
     pub may_be_slow: bool,
     /// A saved file that seems to be out of everyone's reach. If it is, the saved versions are computed again.
     pub missing: Option<FileName>,
+    /// The checkpoint that their replay has come to. No client is shown it, and its files may be gone.
+    #[serde(default)]
+    pub replayed: Option<Saved>,
     /// Why they could not be computed again. The run waits for a copy of the file, or until its `pause` ends.
     pub replay_error: Option<LongText>,
     /// What their replay waits for, if the run is stopped. Its `reason` then says why it is stopped.
@@ -273,6 +276,7 @@ impl RunRecord {
             needed_bytes: None,
             may_be_slow: false,
             missing: None,
+            replayed: None,
             replay_error: None,
             replay_reason: None,
             all_rule_columns: false,
@@ -398,8 +402,14 @@ impl RunRecord {
         }
     }
 
+    /// A coordinator has found which file is out of reach, if any. Without one, no replay's files are kept.
+    pub fn set_missing(&mut self, file: Option<FileName>) {
+        (self.missing, self.replayed) = (file, self.replayed.filter(|_| file.is_some()));
+    }
+
     /// A reader has found no copy of this file.
     pub fn note_missing(&mut self, file: FileName) {
+        self.replayed = self.replayed.filter(|_| self.missing.is_some());
         (self.missing, self.replay_reason) = (Some(file), None);
         if self.is_stopped() {
             // What once kept it from saving says nothing of a replay.
@@ -411,7 +421,7 @@ impl RunRecord {
     pub fn commit(&mut self, saved: Saved) {
         assert!(saved.head.version >= self.saved_version(), "a saved version stays saved");
         assert!(saved.head.version == self.saved_version() || !self.is_stopped(), "a stopped run saves nothing new");
-        (self.saved, self.retry_status) = (Some(saved), RetryStatus::default());
+        (self.saved, self.replayed, self.retry_status) = (Some(saved), None, RetryStatus::default());
         self.batches.retain(|version, _| *version > saved.head.version);
         self.report(Phase::Running, None);
     }
@@ -419,7 +429,7 @@ impl RunRecord {
     /// The coordinator's work is done.
     pub fn end(&mut self, ending: Ending) {
         self.coordinator = None;
-        self.missing = None;
+        (self.missing, self.replayed) = (None, None);
         self.batches.clear();
         match ending {
             Ending::Finished(_) if self.is_stopped() => {}

@@ -226,6 +226,12 @@ impl Executors {
                 attribute_future(executor.start.crash_scope.tag, adopting).await.ok()?;
                 Reply::Yes
             }
+            Request::Shelve { fence, part, donor } => {
+                let executor = self.get(fence)?;
+                let shelving = executor.account.payer().charge_future(executor.clone().shelve(part, *donor));
+                attribute_future(executor.start.crash_scope.tag, shelving).await?;
+                Reply::Yes
+            }
             Request::Rows { fence, part, from_batch, haste } => {
                 Reply::Rows(self.get(fence)?.rows_of(part, from_batch, haste).await?)
             }

@@ -6,20 +6,22 @@
 //!
 //! `pace` times the workers, and `speeds` is what is believed of them. `shares` says who has which rows, `prospect` what a
 //! target would gain and cost, and `shortage` why the run lacks workers. `first_shares` go by what earlier runs have found.
+//! `second_copies` make a loss cheap where no standby can come in time.
 
 mod first_shares;
 mod pace;
 mod policy;
 mod prospect;
+mod second_copies;
 mod shares;
 mod shortage;
 mod speeds;
 mod standby;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use baton_protocol::{admission::Horizon, copies::Member, layout::Layout};
-use baton_runtime::{Executor, Holdings, RetryableFailure, SlowWorkers, fan_out};
+use baton_protocol::{Rank, admission::Horizon, copies::Member, layout::Layout};
+use baton_runtime::{Executor, Holdings, RetryableFailure, SlowWorkers, fan_out, is_split_wise};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,6 +33,7 @@ use self::{
     speeds::Speeds,
 };
 use crate::{
+    custody::Custody,
     keepers::Keepers,
     loop_end::LoopEnd,
     start::{self, Setting},
@@ -46,6 +49,8 @@ const LEAST_AGE_ALONE: Duration = Duration::from_secs(5);
 const ASKING_GAP_ALONE: Duration = Duration::from_secs(1);
 /// The wait after a standby has failed doubles, at most so many times.
 const MOST_DOUBLINGS: u32 = 7;
+/// Before a leaver ends it, an epoch's loop should have run for so many times as long as it took to get under way.
+const BEGINNINGS_TO_REPAY: u32 = 10;
 /// A worker that was left out for being slow is tried again after this, which doubles each time.
 const FIRST_ABSENCE: Duration = Duration::from_secs(60);
 
@@ -72,10 +77,13 @@ struct Known {
     preparation: Duration,
     has_lacked_room: bool,
     has_had_leavers: bool,
-    /// Whether the last epoch has lost shards, for which all workers now scan again.
-    scans_again: bool,
-    /// If the last epoch has ended with the loss of a leaver: how long after its notice.
+    has_lost_workers: bool,
+    /// When the last epoch's leavers gave notice. Their stay goes by that in the next epoch too.
+    notices: BTreeMap<String, Instant>,
+    /// If the last epoch has ended as a leaver was killed: how long after its notice.
     short_notice: Option<Duration>,
+    /// The newest of those, in any epoch.
+    last_short_notice: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -113,11 +121,6 @@ impl Course {
         known.first_shares.capacities(&executor.start)
     }
 
-    /// Whether the next epoch builds shards again. A leaver's then cost little more, where its standby would cost an epoch.
-    pub fn scans_again(&self) -> bool {
-        self.0.lock().scans_again
-    }
-
     /// One that a recovery has had to take back stays.
     fn block_slow_workers(&self, blocklist: &mut Blocklist, at_work: &[String]) {
         for (name, (since, absence)) in &self.0.lock().left_out {
@@ -140,11 +143,13 @@ impl Course {
             _ => None,
         };
         known.has_had_leavers |= leavers.peek(|leavers| !leavers.is_empty());
-        let [splits, shards] = executor.movable_bytes();
-        known.scans_again = shards > splits && matches!(cause, RetryableFailure::Lost { is_dead: true, .. });
+        known.has_lost_workers |= matches!(cause, RetryableFailure::Lost { .. });
+        let named = |(&rank, &at): (&Rank, &Instant)| Some((executor.start.worker_group.get(rank)?.name.clone(), at));
+        known.notices = leavers.peek(|leavers| leavers.iter().filter_map(named).collect());
         // An epoch that gives way lets its leaver exit, and in a rolling restart the next one then gives notice at once. So one
         // loss may justify one such epoch, and no second.
-        known.short_notice = notice;
+        known.short_notice = notice.filter(|&it| it < STANDBY_TIME + executor.start.extra_stay());
+        known.last_short_notice = known.short_notice.or(known.last_short_notice);
         if let Some((target, keepers)) = known.half_prepared.take().filter(|_| notice.is_some()) {
             (known.target, known.keepers) = (Some(target), Arc::new(keepers));
         } else if !known.target.as_ref().is_some_and(|target| target.is_prepared) {
@@ -159,6 +164,7 @@ pub(crate) struct Steering<'a> {
     pub executor: &'a Executor,
     pub loop_end: &'a LoopEnd,
     pub course: &'a Course,
+    pub custody: &'a Custody,
     /// How long it took to start the epoch's workers.
     pub start_time: Duration,
 }
@@ -176,6 +182,17 @@ struct Setbacks {
 impl Steering<'_> {
     /// Returns when the epoch should end.
     pub async fn run(self) {
+        self.recall_notices();
+        let repaid_at = Mutex::new(None);
+        tokio::select! {
+            biased;
+            never = self.time_the_beginning(&repaid_at) => match never {},
+            () = self.steer(&repaid_at) => {}
+            never = Box::pin(self.make_second_copies()) => match never {},
+        }
+    }
+
+    async fn steer(&self, repaid_at: &Mutex<Option<Instant>>) {
         let (lease, start, began) = (self.setting.lease, &self.executor.start, Instant::now());
         let (fleet, workers) = (&lease.service.fleet, start.worker_group.len());
         let (mut pace, mut watch) = (Pace::default(), shortage::Watch::new(&start.worker_group));
@@ -183,7 +200,10 @@ impl Steering<'_> {
         let mut setbacks = Setbacks { count: 0, not_before: began, blocklist, is_outnumbered: false };
         let (mut prepared_at, mut asked_at, mut uneven_since, mut leavers_seen) = (None, began, None, 0);
         let threads = start.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
-        let short_notice = self.course.0.lock().short_notice.filter(|_| lease.record().fruitless_epochs() > 1);
+        // A leaver hands its finished splits over, so only a shuffle is better begun again without it.
+        let has_splits = self.executor.plan.tables_read_in_loop().any(|it| is_split_wise(&self.executor.plan, it));
+        let short_notice =
+            self.course.0.lock().short_notice.filter(|_| !has_splits && lease.record().fruitless_epochs() > 1);
         let (has_had_leavers, mut offered_since) = (self.course.0.lock().has_had_leavers, None);
         self.assume_speeds();
         loop {
@@ -205,7 +225,7 @@ impl Steering<'_> {
             }
             let (leavers, record) = (self.loop_end.leavers.peek(Clone::clone), lease.record());
             let may_measure = leavers.is_empty() && !start.is_tight;
-            let has_measured = may_measure && pace.look(&self, began.elapsed()).await;
+            let has_measured = may_measure && pace.look(self, began.elapsed()).await;
 
             let width = Width::exactly(Width::of(fleet, &record, self.setting.submission).wanted);
             let is_short = workers < width.wanted.min(fleet.known().len()) || self.loop_end.shortage.lock().is_some();
@@ -302,7 +322,7 @@ impl Steering<'_> {
                 _ => None,
             };
             if step == Step::StandBy {
-                self.use_extra_stay().await;
+                self.use_extra_stay(repaid_at).await;
             }
             if may_wait {
                 // The next coordinator needs most of this worker's time.
@@ -319,12 +339,41 @@ impl Steering<'_> {
         timeout(ASKING_GAP, fan_out::until_prepared(fleet, start, start::asked(start))).await == Ok(true)
     }
 
-    /// In a rolling restart the next leaver follows at once, so a run whose first version is dear would do little else.
-    async fn use_extra_stay(&self) {
+    /// In a rolling restart the next leaver follows at once, so a run whose epochs are dear to begin would do little else. The
+    /// standby is ready meanwhile, so a death that ends the epoch lets the leaver go at no further cost.
+    async fn use_extra_stay(&self, repaid_at: &Mutex<Option<Instant>>) {
         let Some(told_at) = self.loop_end.leavers.peek(|leavers| leavers.values().min().copied()) else { return };
-        while told_at.elapsed() < self.executor.start.extra_stay() && !self.executor.has_repaid_first_version() {
+        while told_at.elapsed() < self.usable_stay()
+            && repaid_at.lock().is_none_or(|at| Instant::now() < at)
+            && !self.loop_end.waits_for_input()
+        {
             sleep(LOOK_GAP).await;
         }
+    }
+
+    /// For how long after its notice a leaver may be kept for the run's convenience. Some operators kill it before its stay is over.
+    fn usable_stay(&self) -> Duration {
+        let until_killed = self.course.0.lock().last_short_notice.unwrap_or(Duration::MAX);
+        self.executor.start.extra_stay().min(until_killed / 2)
+    }
+
+    /// Any epoch must start its workers, fill the pipeline, and learn in its first version what the later ones use.
+    async fn time_the_beginning(&self, repaid_at: &Mutex<Option<Instant>>) -> Infallible {
+        self.executor.until_prepared().await;
+        let prepared_at = Instant::now();
+        self.loop_end.ledger.until(|ledger| ledger.complete_through() >= self.executor.start.first).await;
+        *repaid_at.lock() = Some(prepared_at + BEGINNINGS_TO_REPAY * (self.start_time + prepared_at.elapsed()));
+        pending().await
+    }
+
+    fn recall_notices(&self) {
+        let (notices, worker_group) =
+            (std::mem::take(&mut self.course.0.lock().notices), &self.executor.start.worker_group);
+        self.loop_end.leavers.update(|leavers| {
+            for (&rank, told_at) in leavers {
+                *told_at = worker_group.get(rank).and_then(|it| notices.get(&it.name)).copied().unwrap_or(*told_at);
+            }
+        });
     }
 
     /// The layout has what an earlier coordinator has found out.
@@ -381,9 +430,10 @@ impl Steering<'_> {
             situation.notice.map(|_| (target, rows.keepers(&start.worker_group, deal)));
         // What has failed may have been the source, or the room for the tables that reading needs.
         let may_read = setbacks.count == 0;
+        let time_to_spare = situation.notice.map_or(Duration::ZERO, |it| self.usable_stay().saturating_sub(it) / 2);
         let outcome = tokio::select! {
             biased;
-            outcome = Box::pin(standby::prepare(self.setting, (self.executor, self.loop_end), start.clone(), (rows, deal), may_read)) => Some(outcome),
+            outcome = Box::pin(standby::prepare(self.setting, (self.executor, self.loop_end), start.clone(), (rows, deal), (may_read, time_to_spare))) => Some(outcome),
             () = is_outdated => None,
         };
         self.course.0.lock().half_prepared = None;

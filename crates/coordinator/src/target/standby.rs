@@ -64,13 +64,14 @@ struct Desk {
     failure: Shared<Option<Failure>>,
 }
 
-/// Returns when every worker has its rows, and gives who has which split. Unless it `may_read`, it only copies.
+/// Returns when every worker has its rows, and gives who has which split. Unless it `may_read`, it only copies. With
+/// `time_to_spare` it first tries to do without the source.
 pub(super) async fn prepare<'a>(
     setting: Setting<'a>,
     (present, loop_end): (&Executor, &LoopEnd),
     epoch: Start,
     (rows, deal): (&Rows<'_>, &Deal),
-    may_read: bool,
+    (may_read, time_to_spare): (bool, Duration),
 ) -> Result<(Standby<'a>, Keepers), Failure> {
     let (service, began) = (&*setting.lease.service, Instant::now());
     let (fleet, fence) = (&service.fleet, service.fleet.host.runtime.random());
@@ -95,9 +96,11 @@ pub(super) async fn prepare<'a>(
             moving.copy(rows.moved_shards(&start, fetched), false).await;
             let (work, copy) =
                 (moving.share_out(&splits), |haste| handover::copy(fleet, &present.start, &start, &splits, haste));
-            has_read = !builds_whole_tables(&work.0)
-                || (split_pool.scanned_bytes() <= MOST_READING * input_bytes
-                    && timeout(HEAD_START, copy(Haste::Urgent)).await.is_err());
+            let is_copied = time_to_spare >= HEAD_START && timeout(time_to_spare, copy(Haste::Spare)).await.is_ok();
+            has_read = !is_copied
+                && (!builds_whole_tables(&work.0)
+                    || (split_pool.scanned_bytes() <= MOST_READING * input_bytes
+                        && timeout(HEAD_START, copy(Haste::Urgent)).await.is_err()));
             if has_read {
                 tokio::select! {
                     biased;

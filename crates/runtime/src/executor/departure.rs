@@ -21,6 +21,8 @@ const LEAST_STAY: Duration = Duration::from_secs(8);
 pub const USUAL_STAY: Duration = Duration::from_secs(25);
 /// A run that is dear to prepare gets so many times that time on top, up to a bound. systemd waits for 90 seconds.
 const PREPARATIONS_TO_STAY: u32 = 2;
+/// One that spans the fleet meets every restart, and among other runs it may take so many times its time alone.
+const FLEET_WIDE_FACTOR: u32 = 6;
 const MOST_EXTRA_STAY: Duration = Duration::from_secs(55);
 /// For a run whose iteration needs more. It may need any time, so only its 2nd, 4th, 8th... epoch in vain gets this.
 const LONG_STAY: Duration = Duration::from_secs(300);
@@ -35,11 +37,16 @@ pub(super) struct Departure {
 }
 
 impl Start {
-    /// For how much longer than [`USUAL_STAY`] a leaver waits, if it has not been relieved. No rows can be handed over before
-    /// they are prepared, and a leaver that takes them away sets the run preparing again, until the next one leaves.
+    /// For how much longer than [`USUAL_STAY`] a leaver waits, if it has not been relieved. No shard can be handed over before
+    /// it is prepared, and a leaver that takes one away sets the run preparing again, until the next one leaves.
     pub fn extra_stay(&self) -> Duration {
-        let threads = self.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1);
-        (self.demand.work.preparing / threads).saturating_mul(PREPARATIONS_TO_STAY).min(MOST_EXTRA_STAY)
+        let preparations = PREPARATIONS_TO_STAY * if self.is_fleet_wide { FLEET_WIDE_FACTOR } else { 1 };
+        self.expected_preparation().saturating_mul(preparations).min(MOST_EXTRA_STAY)
+    }
+
+    /// How long the work before the loop would take these workers, if they had kept nothing and had no other runs.
+    pub fn expected_preparation(&self) -> Duration {
+        self.demand.work.preparing / self.worker_group.iter().map(|member| member.threads as u32).sum::<u32>().max(1)
     }
 }
 

@@ -77,12 +77,6 @@ impl Executor {
         (versions > 0).then(|| busy.div_f64(versions as f64))
     }
 
-    /// Whether the epoch's later versions have had as much of this worker's time as its first, which learns what they use.
-    pub fn has_repaid_first_version(&self) -> bool {
-        let effort = self.effort();
-        effort.seconds_of(0).map_or(effort.versions > 0, |first| effort.busy.as_secs_f64() >= 2.0 * first)
-    }
-
     /// Gives the run's later jobs and messages another rank among those of other runs.
     pub fn set_backlog(&self, backlog: Duration) {
         *self.backlog.lock() = backlog;

@@ -88,17 +88,20 @@ impl Opened {
         Ok(())
     }
 
-    /// In a standby, a split that was to be read may have been copied by now. Gives whether the table of this edge has it so.
+    /// A split that was to be read may have been copied by now. Gives whether the table of this edge has it so.
     pub fn add_arrived(&self, edge: EdgeId, split: SplitKey) -> Result<bool, Fault> {
-        let Executor { memory, plan, start, may_use_cache, .. } = &*self.executor;
-        let (Target::Table(table), true) = (plan.edges[edge].to, start.is_standby && *may_use_cache) else {
-            return Ok(false);
-        };
-        let key = Key::split(plan, table, split);
-        let Some(part) = memory.cache.get(key).and_then(|mut parts| parts.pop()) else { return Ok(false) };
+        let Some((table, (key, part))) = self.arrived(edge, split) else { return Ok(false) };
         self.count_built(table, part.bytes())?;
         self.built.0.lock().entry(table).or_default().0.push((key, part));
         Ok(true)
+    }
+
+    /// The rows of such a split, and their table.
+    pub fn arrived(&self, edge: EdgeId, split: SplitKey) -> Option<(TableId, Keyed)> {
+        let Executor { memory, plan, start, may_use_cache, .. } = &*self.executor;
+        let Target::Table(table) = plan.edges[edge].to else { return None };
+        let key = (*may_use_cache && (start.is_standby || start.epoch > 1)).then(|| Key::split(plan, table, split))?;
+        Some((table, (key, memory.cache.get(key)?.pop()?)))
     }
 
     /// A part is kept at once, so that it outlives the epoch even if the rest of its table is never finished.

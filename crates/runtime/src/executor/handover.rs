@@ -1,5 +1,5 @@
-//! Copies a part of a prepared table from another worker: a shard or a split for a standby, while the loop goes on; or a
-//! replicated table for a worker that has joined without it.
+//! Copies a part of a prepared table from another worker: a shard or a split that changes hands or is to have a second holder, or
+//! a replicated table for a worker that has joined without it.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Executor, effort::Purpose};
 use crate::{
-    memory::{Extent, Key, SplitKey, Stored},
+    memory::{Extent, Keeping, Key, SplitKey, Stored},
     message::{Donor, Fault, Haste, Reply, Request, RetryableFailure},
 };
 
@@ -48,22 +48,46 @@ impl Executor {
         self.adopt(part, Donor { member, fence, haste: Haste::Urgent }).await
     }
 
+    /// Writes the rows to a file of the cache as they come, without decoding them. A worker does so for one part at a time.
+    pub(crate) async fn shelve(self: Arc<Self>, part: Key, donor: Donor) -> Option<()> {
+        part.tables_in(&self.plan).next().filter(|_| self.may_use_cache)?;
+        let files = &self.memory.cache.files;
+        let (_turn, mut batches, mut bytes) = (files.shelving.lock().await, Vec::new(), 0);
+        let mut counted = Vec::new();
+        while files.wants(part, bytes as u64 + 1) && self.memory.has_room(0, Keeping::PASSING) {
+            let next = self.next_batches(&donor, part, batches.len()).await.ok()?;
+            if next.is_empty() {
+                return self.memory.cache.shelve(&*self.host.disk, part, &self.start.run, batches).await;
+            }
+            let more_bytes = next.iter().map(Bytes::len).sum::<usize>();
+            // They are copied once more, into the file.
+            counted.push(self.memory.count(2 * more_bytes));
+            bytes += more_bytes;
+            batches.extend(next);
+        }
+        files.size(part).map(drop)
+    }
+
+    /// There are none after the last.
+    async fn next_batches(&self, donor: &Donor, part: Key, from_batch: usize) -> Result<Vec<Bytes>, Fault> {
+        let request = Request::Rows { fence: donor.fence, part, from_batch, haste: donor.haste };
+        match self.fleet.call(&donor.member, &request).await {
+            Ok(Reply::Rows(batches)) => Ok(batches),
+            Err(error)
+                if let Some(rank) = self.start.worker_group.iter().position(|it| it.name == donor.member.name) =>
+            {
+                Err(Fault::RetryableFailure(RetryableFailure::lost(rank, &error)))
+            }
+            // The next epoch finds out anew who has what.
+            _ => Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
+        }
+    }
+
     async fn copy_rows(&self, donor: &Donor, table: TableId, part: Key) -> Result<Arc<Stored>, Fault> {
         self.fleet.learn(std::slice::from_ref(&donor.member));
         let mut spill_buffers = Vec::new();
         loop {
-            let request =
-                Request::Rows { fence: donor.fence, part, from_batch: spill_buffers.len(), haste: donor.haste };
-            let batches = match self.fleet.call(&donor.member, &request).await {
-                Ok(Reply::Rows(batches)) => batches,
-                Err(error)
-                    if let Some(rank) = self.start.worker_group.iter().position(|it| it.name == donor.member.name) =>
-                {
-                    return Err(Fault::RetryableFailure(RetryableFailure::lost(rank, &error)));
-                }
-                // The next epoch finds out anew who has what.
-                _ => return Err(Fault::RetryableFailure(RetryableFailure::Regroup)),
-            };
+            let batches = self.next_batches(donor, part, spill_buffers.len()).await?;
             if batches.is_empty() {
                 return Ok(Stored::new(self.plan.tables[table].schema.clone(), spill_buffers));
             }
@@ -90,7 +114,7 @@ impl Executor {
     }
 
     /// The next batches of rows that this worker has. There are none after the last.
-    pub(crate) async fn rows_of(&self, key: Key, from_batch: usize, haste: Haste) -> Option<Vec<Bytes>> {
+    pub(crate) async fn rows_of(self: &Arc<Self>, key: Key, from_batch: usize, haste: Haste) -> Option<Vec<Bytes>> {
         let part = self.lent(key).await?;
         if from_batch >= part.spill_buffers.len() {
             return Some(Vec::new());
@@ -115,15 +139,19 @@ impl Executor {
 
     /// The cache's entry may be replaced between two calls, by another run's with the same rows in other batches. So the
     /// epoch gives the rows that it has first found, or none.
-    async fn lent(&self, key: Key) -> Option<Arc<Stored>> {
-        if key.extent != Extent::Whole {
-            self.until_prepared().await?;
+    async fn lent(self: &Arc<Self>, key: Key) -> Option<Arc<Stored>> {
+        if let Some(part) = self.lent.lock().get(&key) {
+            return part.upgrade();
         }
-        if let Some(part) = self.movable.lock().get(&key).filter(|_| key.extent != Extent::Whole) {
-            return Some(part.clone());
-        }
-        let pinned = self.pinned.lock().parts.get(&key).cloned();
-        let found = pinned.or_else(|| self.memory.cache.get(key).filter(|_| self.may_use_cache))?;
+        let movable = self.movable.lock().get(&key).filter(|_| key.extent != Extent::Whole).map(|it| vec![it.clone()]);
+        let found = movable.or_else(|| self.pinned.lock().parts.get(&key).cloned());
+        let found = match found.or_else(|| self.memory.cache.get(key).filter(|_| self.may_use_cache)) {
+            Some(found) => found,
+            None if self.may_use_cache && self.start.may_restore && self.memory.cache.files.size(key).is_some() => {
+                self.read_back(key.tables_in(&self.plan).next()?, key).await.ok()?
+            }
+            None => return None,
+        };
         self.lent.lock().entry(key).or_insert(Arc::downgrade(found.first()?)).upgrade()
     }
 }

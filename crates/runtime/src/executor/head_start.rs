@@ -57,12 +57,12 @@ impl HeadStart {
         self.is_over.update(|is_over| *is_over = true);
     }
 
-    /// Returns within a batch's time of [`Self::end`]. A later epoch has kept some rows, and its lanes would want other columns.
+    /// Returns within a batch's time of [`Self::end`].
     pub async fn run(self: &Arc<Self>, opened: &Arc<Opened>, id: StageId, lanes: usize) {
         let Opened { executor, work, read_stages, .. } = &**opened;
         let (plan, start) = (&executor.plan, &executor.start);
         let is_reader = |stage: &Stage| matches!(stage.source, Source::Inputs { .. }) && stage.scope == Scope::Once;
-        if self.is_over() || !is_reader(&plan.stages[id]) || start.epoch != 1 || start.is_standby || start.is_tight {
+        if self.is_over() || !is_reader(&plan.stages[id]) || start.is_standby || start.is_tight {
             return;
         }
         let is_bucket = awaits_bucket(executor, id);
@@ -78,19 +78,14 @@ impl HeadStart {
                 () = read_stages.until(|read| earlier.iter().all(|stage| read.contains(stage))) => {}
             }
         }
-        let live = opened.live_edges(id);
-        let is_unwanted = |edge: &EdgeId| plan.edges[*edge].from == id && !live.contains(edge);
-        let unwanted = &Vec::from_iter((0..plan.edges.len()).filter(is_unwanted));
         let waits = |stage: &&Stage| is_reader(stage) && !(stage.lookups().is_empty() && stage.fetches().is_empty());
         let waiting_stages = plan.stages.iter().filter(waits).count().max(1);
         let most_bytes = executor.memory.table_bytes() / MEMORY_PART / waiting_stages as u64;
         let begin = |piece: Piece| async move {
-            if self.is_over() {
-                return;
-            }
-            let feed = scan::open(executor, id, piece.clone(), unwanted).await;
+            let Some(unwanted) = opened.unwanted_edges(id, &piece).filter(|_| !self.is_over()) else { return };
+            let feed = scan::open(executor, id, piece.clone(), &unwanted).await;
             let feed = if is_bucket { Some(feed) } else { self.decode(opened, id, feed, most_bytes).await };
-            self.begun.lock().extend(feed.map(|feed| (piece, unwanted.clone(), feed)));
+            self.begun.lock().extend(feed.map(|feed| (piece, unwanted, feed)));
         };
         let at_once = if is_bucket { 1 } else { lanes.min(executor.host.runtime.threads()) };
         stream::iter(pieces).for_each_concurrent(at_once, begin).await;
@@ -133,6 +128,21 @@ impl HeadStart {
             let bytes = batch.bytes() as u64;
             batch.columns().iter().all(is_kept) && self.decoded_bytes.fetch_add(bytes, Relaxed) + bytes < most_bytes
         })
+    }
+}
+
+impl Opened {
+    /// The edges that the lane of a split of the first wave will leave out, unless those are all.
+    fn unwanted_edges(&self, stage: StageId, piece: &Piece) -> Option<Vec<EdgeId>> {
+        let (edges, Piece::Split(input, split)) = (&self.executor.plan.edges, piece) else { return None };
+        let mut wanted = self.live_edges(stage);
+        let keys = self.keys_on(&wanted, *input, split);
+        let is_at_hand = |edge, &key| self.has_kept(edge, key) || self.arrived(edge, key).is_some();
+        wanted.retain(|&edge| {
+            self.wants_wave(edges[edge].to, 0) && !keys.get(&edge).is_some_and(|key| is_at_hand(edge, key))
+        });
+        let unwanted = (0..edges.len()).filter(|edge| edges[*edge].from == stage && !wanted.contains(edge));
+        (!wanted.is_empty()).then(|| unwanted.collect())
     }
 }
 

@@ -163,7 +163,7 @@ pub struct Executor {
     pinned: Mutex<Pinned>,
     /// The shards and splits of the prepared tables that the loop reads, for a worker that takes one over.
     movable: Mutex<BTreeMap<Key, Arc<Stored>>>,
-    /// The other parts that it has begun to give.
+    /// The parts that it has begun to give.
     lent: Mutex<BTreeMap<Key, std::sync::Weak<Stored>>>,
     /// What a worker has kept from a data root must not outlive its permission to read that.
     may_use_cache: bool,

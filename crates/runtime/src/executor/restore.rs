@@ -1,6 +1,8 @@
 //! Reads prepared tables back from the worker's disk, where the coordinator counts on parts that are not in memory;
 //! and copies the replicated tables that it lacks.
 
+use std::sync::Arc;
+
 use baton_columns::Batch;
 use baton_plan::{TableId, Target};
 use baton_protocol::BEFORE_LOOP;
@@ -8,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
 use super::{Executor, version::Opened};
 use crate::{
-    memory::{Key, Stored},
+    memory::{Key, Parts, Stored},
     message::{Fault, RetryableFailure, Supply},
 };
 
@@ -55,8 +57,16 @@ impl Opened {
     }
 
     async fn restore_part(&self, table: TableId, key: Key) -> Result<(), Fault> {
-        let executor = self.executor.clone();
-        let file = executor.memory.cache.files.read(key).await;
+        let parts = self.executor.read_back(table, key).await?;
+        self.executor.pinned.lock().parts.insert(key, parts);
+        Ok(())
+    }
+}
+
+impl Executor {
+    /// Reads a part of a prepared table from its file into the cache.
+    pub(super) async fn read_back(self: &Arc<Self>, table: TableId, key: Key) -> Result<Parts, Fault> {
+        let (executor, file) = (self.clone(), self.memory.cache.files.read(key).await);
         let decode = move || {
             let (memory, keeping) = (&executor.memory, executor.tables.keeping(table));
             let batches = file.and_then(|file| memory.cache.files.decode(key, &file));
@@ -64,9 +74,8 @@ impl Opened {
             let spill_buffers = batches.iter().map(Batch::compact).map(|batch| memory.buffer(batch, keeping)).collect();
             let parts = vec![Stored::new(executor.plan.tables[table].schema.clone(), spill_buffers)];
             memory.cache.keep_table(key, &executor.start.run, executor.start.fence, parts.clone());
-            executor.pinned.lock().parts.insert(key, parts);
-            Ok(())
+            Ok(parts)
         };
-        self.executor.compute(self.version, None, decode).await
+        self.compute(BEFORE_LOOP, None, decode).await
     }
 }

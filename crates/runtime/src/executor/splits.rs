@@ -9,11 +9,15 @@ use std::{
     sync::Arc,
 };
 
+use baton_connectors::Split;
 use baton_host::Shared;
 use baton_plan::{EdgeId, Target};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream::FuturesUnordered};
 
-use super::lane::{self, Intake, Slot};
+use super::{
+    lane::{self, Intake, Slot},
+    version::Opened,
+};
 use crate::{
     memory::SplitKey,
     message::{Fault, Piece, Reply, Request, RetryableFailure, Supply},
@@ -53,12 +57,8 @@ pub(super) async fn run(slot: &Slot, lanes: usize) -> Result<(), Fault> {
 
 /// Rows that are kept split by split need a lane for each split. Otherwise a lane reads one split after another.
 async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result<(), Fault> {
-    let (opened, executor) = (&slot.opened, &slot.opened.executor);
-    let kept_splits = |edge: EdgeId| match executor.plan.edges[edge].to {
-        Target::Table(table) if let Some(Supply::Splits(kept)) = opened.work.tables.get(&table) => Some(kept),
-        _ => None,
-    };
-    if slot.edges.iter().all(|&edge| kept_splits(edge).is_none()) {
+    let opened = &slot.opened;
+    if slot.edges.iter().all(|&edge| opened.kept_splits(edge).is_none()) {
         let lanes = (0..lanes).map(|part| lane::run(slot, part, Intake::Splits(queue.clone())));
         return futures::future::try_join_all(Vec::from_iter(lanes)).await.map(drop);
     }
@@ -77,15 +77,10 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
             }
         };
         let Some(Piece::Split(input, split)) = next else { break };
-        let key = SplitKey::of(&split);
-        let in_table = |&edge: &EdgeId| {
-            let Target::Table(table) = executor.plan.edges[edge].to else { return None };
-            Some((edge, key.in_table(&executor.plan, table, input, &split)?))
-        };
-        let keys = BTreeMap::from_iter(slot.edges.iter().filter_map(in_table));
+        let keys = opened.keys_on(&slot.edges, input, &split);
         let mut kept = Vec::new();
         for (&edge, &key) in &keys {
-            if kept_splits(edge).is_some_and(|kept| kept.contains(&key)) || opened.add_arrived(edge, key)? {
+            if opened.has_kept(edge, key) || opened.add_arrived(edge, key)? {
                 kept.push(edge);
             }
         }
@@ -99,6 +94,30 @@ async fn read(slot: &Arc<Slot>, queue: &Arc<SplitQueue>, lanes: usize) -> Result
         });
     }
     running.try_collect().await
+}
+
+impl Opened {
+    /// The split's key in the table of each of these edges, if that is kept split by split.
+    pub fn keys_on(&self, edges: &[EdgeId], input: usize, split: &Split) -> BTreeMap<EdgeId, SplitKey> {
+        let (plan, key) = (&self.executor.plan, SplitKey::of(split));
+        let in_table = |&edge: &EdgeId| {
+            let Target::Table(table) = plan.edges[edge].to else { return None };
+            Some((edge, key.in_table(plan, table, input, split)?))
+        };
+        edges.iter().filter_map(in_table).collect()
+    }
+
+    /// Whether the table of this edge has the split's rows from an earlier epoch or run.
+    pub fn has_kept(&self, edge: EdgeId, split: SplitKey) -> bool {
+        self.kept_splits(edge).is_some_and(|kept| kept.contains(&split))
+    }
+
+    fn kept_splits(&self, edge: EdgeId) -> Option<&[SplitKey]> {
+        match self.executor.plan.edges[edge].to {
+            Target::Table(table) if let Some(Supply::Splits(kept)) = self.work.tables.get(&table) => Some(kept),
+            _ => None,
+        }
+    }
 }
 
 impl SplitQueue {

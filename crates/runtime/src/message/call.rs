@@ -85,6 +85,8 @@ pub enum Request {
     Lot { fence: Fence, stage: StageId, lot: usize },
     /// Gets [`Reply::Rows`]: the first few of the pieces at these positions.
     Pieces { fence: Fence, stage: StageId, lot: usize, positions: Vec<usize> },
+    /// Copy this part of a prepared table onto the disk, for a later epoch. Gets [`Reply::Yes`] once that is done.
+    Shelve { fence: Fence, part: Key, donor: Box<Donor> },
 }
 
 /// A worker that prepared rows are copied from.

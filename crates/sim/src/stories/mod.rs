@@ -65,6 +65,7 @@ mod slow_planning;
 mod stalled_disks;
 mod standbys;
 mod stray_record;
+mod thrift;
 mod twin_drains;
 mod twin_submissions;
 mod unenrolled_coordinator;
@@ -210,6 +211,8 @@ const STORIES: &[(&str, Story)] = &[
     ("shared_storm", |cluster, seed| shared_rows::in_a_storm(cluster, seed).boxed()),
     ("racing_fork", |cluster, seed| racing_fork::story(cluster, seed).boxed()),
     ("replacements", |cluster, seed| replacements::story(cluster, seed).boxed()),
+    ("thrift", |cluster, seed| thrift::story(cluster, seed).boxed()),
+    ("second_copies", |cluster, seed| thrift::of_shards(cluster, seed).boxed()),
 ];
 
 /// In these, two machines carry on after the sudden loss of more. That takes a cluster without spare machines.

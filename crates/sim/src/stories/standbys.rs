@@ -129,7 +129,7 @@ async fn begin(cluster: &Arc<Cluster>, machines: usize) -> Arc<Run> {
 }
 
 /// As by SIGTERM.
-async fn stop(cluster: &Cluster, node: NodeId) {
+pub(super) async fn stop(cluster: &Cluster, node: NodeId) {
     tracing::info!("w{node} is told to stop");
     _ = cluster.request(node, |worker| async move { worker.prepare_to_stop().await }.boxed()).await;
     cluster.kill(node);
@@ -148,6 +148,6 @@ async fn until_standby(cluster: &Cluster) -> NodeId {
     }
 }
 
-async fn metrics(cluster: &Cluster, node: NodeId) -> Option<WorkerMetrics> {
+pub(super) async fn metrics(cluster: &Cluster, node: NodeId) -> Option<WorkerMetrics> {
     cluster.request(node, |worker| async move { worker.metrics() }.boxed()).await
 }

@@ -37,6 +37,8 @@ pub(crate) struct Files {
     pub(super) budget_bytes: u64,
     most_file_bytes: u64,
     index: Mutex<Index>,
+    /// Held while another worker's part is gathered for a file.
+    pub shelving: tokio::sync::Mutex<()>,
     restored_bytes: AtomicU64,
     damaged_files: AtomicU64,
 }
@@ -68,9 +70,9 @@ impl Index {
 
 impl Files {
     pub fn new(host: &Host, budget_bytes: u64, memory_bytes: u64) -> Self {
-        let (index, restored_bytes, damaged_files) = Default::default();
+        let (index, shelving, restored_bytes, damaged_files) = Default::default();
         let most_file_bytes = (memory_bytes / MEMORY_DIVISOR).min(budget_bytes);
-        Self { host: host.clone(), budget_bytes, most_file_bytes, index, restored_bytes, damaged_files }
+        Self { host: host.clone(), budget_bytes, most_file_bytes, index, shelving, restored_bytes, damaged_files }
     }
 
     /// The size of the entry's file, if there is one.
@@ -142,7 +144,7 @@ impl Files {
     }
 
     /// Whether an entry of this size should be written.
-    pub(super) fn wants(&self, key: Key, bytes: u64) -> bool {
+    pub fn wants(&self, key: Key, bytes: u64) -> bool {
         key.is_lasting() && bytes <= self.most_file_bytes && !self.index.lock().by_key.contains_key(&key)
     }
 
@@ -166,9 +168,16 @@ impl Files {
         Ok(())
     }
 
-    pub(super) async fn write(&self, key: Key, run: Option<RunKey>, batches: Vec<Batch>, clock: u64) -> io::Result<()> {
+    /// `encode` is given the file's maker.
+    pub(super) async fn write(
+        &self,
+        key: Key,
+        run: Option<RunKey>,
+        encode: impl FnOnce(u128) -> Bytes + Send + 'static,
+        clock: u64,
+    ) -> io::Result<()> {
         let maker = self.maker(key);
-        let contents = self.host.compute_when_idle(move || format::encode(maker, key, &batches)).await;
+        let contents = self.host.compute_when_idle(move || encode(maker)).await;
         let file = File { bytes: contents.len() as u64, run, worth: worth(key, clock), hold: Hold::default() };
         self.host.disk.write_when_idle(&self.path(key, &file), contents).await?;
         self.add(key, file);

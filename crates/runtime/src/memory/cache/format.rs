@@ -14,9 +14,13 @@ use bytes::Bytes;
 use super::Key;
 
 pub(super) fn encode(maker: u128, key: Key, batches: &[Batch]) -> Bytes {
-    let mut file = Vec::with_capacity(batches.iter().map(|batch| batch.bytes() + 64).sum());
-    for batch in batches {
-        let encoded = batch.encode();
+    assemble(maker, key, batches.iter().map(|batch| batch.bytes() + 64).sum(), batches.iter().map(Batch::encode))
+}
+
+/// The same from batches in their wire form, of about so many `bytes`.
+pub(super) fn assemble(maker: u128, key: Key, bytes: usize, batches: impl Iterator<Item = Bytes>) -> Bytes {
+    let mut file = Vec::with_capacity(bytes);
+    for encoded in batches {
         file.extend((encoded.len() as u64).to_le_bytes());
         file.extend_from_slice(&encoded);
     }

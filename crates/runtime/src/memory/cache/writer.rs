@@ -10,9 +10,10 @@ use baton_cluster::Registry;
 use baton_columns::Batch;
 use baton_host::{Disk, Space};
 use baton_protocol::checkpoint::RunKey;
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Cache, Key, key::fingerprint_of_parts};
+use super::{Cache, Key, format, key::fingerprint_of_parts};
 use crate::Executors;
 
 /// How often it looks for entries to write, and at the room on the disk.
@@ -88,11 +89,25 @@ impl Cache {
     /// Leaves out an entry that finds no room, or whose rows have been spilled.
     async fn write(&self, disk: &dyn Disk, key: Key) -> std::io::Result<()> {
         let Some((batches, bytes, run, last_use)) = self.batches_of(key) else { return Ok(()) };
-        if self.files.evict(self.lacking_bytes(disk, bytes, |reserve| reserve).await, Some((key, last_use))) {
-            self.files.remove_garbage().await;
-            self.files.write(key, run, batches, last_use).await?;
+        if self.make_room(disk, (key, last_use), bytes).await {
+            self.files.write(key, run, move |maker| format::encode(maker, key, &batches), last_use).await?;
         }
         Ok(())
+    }
+
+    /// Writes a part that is not in memory, from its `batches` in their wire form. Gives nothing if that fails.
+    pub async fn shelve(&self, disk: &dyn Disk, key: Key, run: &RunKey, batches: Vec<Bytes>) -> Option<()> {
+        let (bytes, clock) = (batches.iter().map(|batch| batch.len() + 64).sum(), self.entries.lock().clock);
+        (!disk.is_stalled() && self.make_room(disk, (key, clock), bytes as u64).await).then_some(())?;
+        let encode = move |maker| format::assemble(maker, key, bytes, batches.into_iter());
+        self.files.write(key, Some(run.clone()), encode, clock).await.ok()
+    }
+
+    /// For a file of so many `bytes`, whose entry was last used then.
+    async fn make_room(&self, disk: &dyn Disk, newcomer: (Key, u64), bytes: u64) -> bool {
+        let has_room = self.files.evict(self.lacking_bytes(disk, bytes, |reserve| reserve).await, Some(newcomer));
+        self.files.remove_garbage().await;
+        has_room
     }
 
     fn batches_of(&self, key: Key) -> Option<(Vec<Batch>, u64, Option<RunKey>, u64)> {
