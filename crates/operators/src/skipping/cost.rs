@@ -2,9 +2,16 @@
 //!
 //! A wide box lasts long and leaves many rows in doubt, and a narrow one does the opposite. A sample shows how many for
 //! each of a few horizons.
+//!
+//! A version waits for every worker that makes a pass in it. All workers see the same states, so those that choose the
+//! same horizon have the same box, and leave it in the same version. But each has its own sample, and near the least
+//! cost neighbouring horizons differ by less than samples do. So the choice goes by a fixed order, and not by that cost.
 
 /// The numbers of versions that a box can be meant for.
 const HORIZONS: [u64; 6] = [4, 8, 16, 32, 48, 64];
+/// The same, in the order in which they are preferred. The first that costs at most so many times the least is taken.
+const PREFERRED: [u64; 6] = [16, 32, 64, 8, 48, 4];
+const TOLERATED_FACTOR: f64 = 1.25;
 /// What a pass costs, apart from copying.
 pub(super) const PASS_COST: f64 = 2.0;
 /// What it would cost to copy all rows.
@@ -53,8 +60,18 @@ pub(super) fn choose(candidates: &[Candidate], room: f64, may_nest: bool) -> Opt
             options.push((making / outer.horizon as f64 + running, *outer, is_copied));
         }
     }
-    let (cost, candidate, is_copied) = options.into_iter().min_by(|a, b| a.0.total_cmp(&b.0))?;
-    (cost < WORTHWHILE_COST).then_some((candidate, is_copied))
+    let least = options.iter().map(|option| option.0).fold(f64::INFINITY, f64::min);
+    options.retain(|option| option.0 <= TOLERATED_FACTOR * least && option.0 < WORTHWHILE_COST);
+    let best = options.into_iter().min_by(|a, b| a.1.preference().cmp(&b.1.preference()).then(a.0.total_cmp(&b.0)));
+    best.map(|(_, candidate, is_copied)| (candidate, is_copied))
+}
+
+impl Candidate {
+    /// A horizon that was cut short has the place of the one that it was cut from.
+    fn preference(&self) -> Option<usize> {
+        let uncut = HORIZONS.into_iter().find(|&horizon| horizon >= self.horizon)?;
+        PREFERRED.iter().position(|&horizon| horizon == uncut)
+    }
 }
 
 #[cfg(test)]
@@ -68,9 +85,23 @@ mod tests {
     #[test]
     fn a_box_is_made_only_where_it_repays_its_pass() {
         assert_eq!(chosen(100, 0.15, |_| 0.01), Some((64, true)));
-        assert_eq!(chosen(100, 0.0, |_| 0.01), Some((64, false)));
+        assert_eq!(chosen(100, 0.0, |_| 0.01), Some((32, false)));
         assert_eq!(chosen(100, 0.15, |horizon| if horizon > 8 { 0.9 } else { 0.02 }), Some((8, true)));
         assert_eq!(chosen(100, 0.15, |_| 0.8), None);
         assert_eq!(chosen(2, 0.15, |_| 0.01), None);
+    }
+
+    /// These are the shares that `calibrate` has within its widest box, in versions 14, 21 and 54.
+    #[test]
+    fn workers_whose_samples_differ_a_little_choose_alike() {
+        let versions = [[0.168, 0.263, 0.414, 0.74], [0.175, 0.245, 0.389, 0.659], [0.179, 0.216, 0.253, 0.31]];
+        for doubts in versions {
+            let chosen = |signs: u32| {
+                let noise = |at: usize| if signs >> at & 1 == 1 { 0.02 } else { -0.02 };
+                let candidate = |at: usize| Candidate { horizon: HORIZONS[at], doubt: doubts[at] + noise(at) };
+                choose(&[0, 1, 2, 3].map(candidate), 0.9, true).map(|(best, is_copied)| (best.horizon, is_copied))
+            };
+            assert!((0..16).all(|signs| chosen(signs) == Some((16, true))), "{doubts:?}");
+        }
     }
 }

@@ -22,8 +22,7 @@ const LEAST_ROWS: usize = 4096;
 const MOST_LEVELS: usize = 3;
 /// Copies may take this part of what the table takes.
 const TABLE_PART: usize = 7;
-/// A sample has one row in so many, within these bounds, from at most so many batches. Workers whose samples agree
-/// choose the same box, and then the loop waits for their passes once, and not for each in turn.
+/// A sample has one row in so many, within these bounds, from at most so many batches.
 const SAMPLE_GAP: usize = 2048;
 const FEWEST_SAMPLE_ROWS: usize = 2048;
 const MOST_SAMPLE_ROWS: usize = 16384;
@@ -214,9 +213,12 @@ impl Skipper {
     /// Tries boxes of several sizes on a sample of the rows that are still in doubt.
     fn best_pass(&self, iteration: &Arc<Iteration>, lookups: &[Arc<Part>]) -> Option<Arc<Pass>> {
         let (depth, outer) = (self.levels.len(), self.levels.last().map(|level| &*level.state));
+        // To leave the widest box just before the end takes a pass over all rows, which nothing is left to repay.
+        let is_final = |horizon| depth == 0 && self.newest + horizon > self.spec.iterations;
+        let caution = |horizon| self.attempts[depth].caution * if is_final(horizon) { CAUTION_FACTOR } else { 1.0 };
         let premises = |horizon| Premises {
             spec: self.spec.clone(),
-            state: Arc::new(self.tracker.surround(iteration, horizon, self.attempts[depth].caution, outer)),
+            state: Arc::new(self.tracker.surround(iteration, horizon, caution(horizon), outer)),
             iteration: iteration.clone(),
             lookups: lookups.to_vec(),
             crowded: self.crowded.clone(),
