@@ -6,6 +6,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use arrow::buffer::BooleanBuffer;
 use baton_columns::{
     Batch, Column, Int, hash_rows,
     simd::{self, Side},
@@ -31,6 +32,17 @@ pub(super) struct BloomFilter {
 }
 
 impl BloomFilter {
+    /// The rows that may have a match, once it has been made.
+    pub fn passed(&self, key: &[Column]) -> Option<BooleanBuffer> {
+        let words = self.words.get()?;
+        let (hashes, shift) = (hashes(key), shift(words));
+        let found = simd::gather(words, &hashes, move |hash| hash >> shift);
+        let has_bits = move |word: u32, hash: u32| !word & bits(hash, shift) == 0;
+        let passed = simd::zip_bits(Side::Slots(&found), Side::Slots(&hashes), hashes.len(), has_bits);
+        // What is under a NULL may be anything.
+        Some(key.iter().filter_map(Column::nulls).fold(passed, |passed, valid| &passed | &!valid.inner()))
+    }
+
     /// As [`Keys::find`]. `own_key` gives the index's own keys.
     pub fn find(
         &self,
@@ -39,13 +51,7 @@ impl BloomFilter {
         nulls_match: bool,
         own_key: impl FnOnce() -> Result<Vec<Column>>,
     ) -> Result<Vec<Id>> {
-        if let Some(words) = self.words.get() {
-            let (hashes, shift) = (hashes(key.columns()), shift(words));
-            let found = simd::gather(words, &hashes, move |hash| hash >> shift);
-            let has_bits = move |word: u32, hash: u32| !word & bits(hash, shift) == 0;
-            let mut passed = simd::zip_bits(Side::Slots(&found), Side::Slots(&hashes), key.rows(), has_bits);
-            // What is under a NULL may be anything.
-            key.columns().iter().filter_map(Column::nulls).for_each(|valid| passed = &passed | &!valid.inner());
+        if let Some(passed) = self.passed(key.columns()) {
             let (rest, mut ids) = (key.filter(&passed), vec![MISSING; key.rows()]);
             let found = keys.find(rest.columns(), rest.rows(), nulls_match)?;
             passed.set_indices().zip(found).for_each(|(row, id)| ids[row] = id);

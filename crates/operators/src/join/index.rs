@@ -27,7 +27,7 @@ pub(crate) struct Index {
     pub keys: Arc<Keys>,
     /// For a consecutive key, the rows at [`Consecutive::places`].
     by_place: Option<Batch>,
-    bloom_filter: BloomFilter,
+    pub(super) bloom_filter: BloomFilter,
     /// Whether its keys were made of fixed columns, for the indexes of many versions.
     pub is_fixed: bool,
     narrow_rows: OnceLock<Batch>,

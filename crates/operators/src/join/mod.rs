@@ -263,6 +263,18 @@ impl Join {
             return self.matcher.push_row_by_row(left, &index.rows, condition, next);
         }
         spec.left_key.each_piece(&left, next.iteration, |left, key| {
+            // Rows without a match are dropped anyway, so they need no id that says so.
+            if matches!(spec.kind, JoinKind::Inner | JoinKind::Semi)
+                && let Some(passed) = index.bloom_filter.passed(key.columns())
+            {
+                if !passed.has_true() {
+                    return Ok(());
+                }
+                let (both, width) = (beside(&left, &key).filter(&passed), left.columns().len());
+                let (left, key) = both.columns().split_at(width);
+                let ids = index.keys.find(key, both.rows(), nulls_match)?;
+                return self.push_found(Batch::new(left.to_vec(), both.rows()), &index, Found::Ids(ids), next);
+            }
             // A right or full join must know which of the right's rows were found, which only ids tell.
             let found = match spec.keeps_right() && index.rows.rows() > 0 {
                 true => Found::Ids(index.keys.find(key.columns(), left.rows(), nulls_match)?),
