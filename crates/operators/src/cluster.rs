@@ -11,6 +11,7 @@ use baton_columns::{BATCH_ROWS, Batch, Column, Ints, Kernels, Selection, Values,
 use crate::{
     Result,
     keys::{ColumnIds, PackedKeys, possible_values},
+    long_batches,
     order::{Buckets, Direction, Order, batch_ordinals},
 };
 
@@ -19,7 +20,7 @@ const MOST_ROWS: usize = 4 << 20;
 
 /// The rows of `batches` in compact batches, sorted by `key` within each stretch of up to [`MOST_ROWS`].
 pub(crate) fn by_key(batches: &[Batch], key: &[(usize, bool)], kernels: Kernels) -> Result<Vec<Batch>> {
-    cluster(batches, key, MOST_ROWS, kernels)
+    cluster(batches, key, MOST_ROWS, BATCH_ROWS / 2..=BATCH_ROWS, kernels)
 }
 
 /// The same by as many of the `categories` as leave runs, those first that have the most uses for the fewest values.
@@ -39,10 +40,18 @@ pub(crate) fn by_categories(batches: &[Batch], categories: &[(usize, u64)]) -> R
         Some((at, false))
     }));
     let stretch_rows = (runs * RUN_ROWS.end()).clamp(*STRETCH_ROWS.start(), *STRETCH_ROWS.end());
-    if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, stretch_rows, Kernels::Fast) }
+    // A small subset gets a batch of its own, which its filter passes on whole.
+    let lengths = BATCH_ROWS / 4..=long_batches::rows_like(sample);
+    if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, stretch_rows, lengths, Kernels::Fast) }
 }
 
-fn cluster(batches: &[Batch], key: &[(usize, bool)], most_rows: usize, kernels: Kernels) -> Result<Vec<Batch>> {
+fn cluster(
+    batches: &[Batch],
+    key: &[(usize, bool)],
+    most_rows: usize,
+    lengths: RangeInclusive<usize>,
+    kernels: Kernels,
+) -> Result<Vec<Batch>> {
     let (mut clustered, mut rest) = (Vec::new(), batches);
     while !rest.is_empty() {
         let rows_before = rest.iter().scan(0, |rows, batch| Some(std::mem::replace(rows, *rows + batch.rows())));
@@ -53,8 +62,8 @@ fn cluster(batches: &[Batch], key: &[(usize, bool)], most_rows: usize, kernels: 
         let all = Batch::new(columns, stretch.iter().map(Batch::rows).sum());
         let sorted = sorted_rows(&all, key, kernels)?;
         let mut rest = &sorted[..];
-        while let Some(rows) = rest.split_off(..batch_rows(all.column(key[0].0), rest)).filter(|rows| !rows.is_empty())
-        {
+        while !rest.is_empty() {
+            let rows = rest.split_off(..batch_rows(all.column(key[0].0), rest, &lengths)).expect("it has so many");
             let selection = Selection::new(rows.to_vec());
             // A key has few values in each batch now, and is best left with a dictionary of just those.
             let column = |(at, column): (usize, &Column)| match column.data_type() {
@@ -91,13 +100,18 @@ fn ordinals(column: &Column, descending: bool) -> (Column, Direction) {
     (Column::from_ints(DataType::Int64, ints, column.nulls().cloned()), Direction::ASCENDING)
 }
 
-/// How many of these sorted rows the next batch gets. It ends where `key` changes, unless that would leave it half
-/// empty, so that a lane can punctuate after it.
-fn batch_rows(key: &Column, rows: &[u32]) -> usize {
+/// How many of these sorted rows the next batch gets. It ends where `key` changes, if it then has one of these
+/// `lengths`, so that a lane can punctuate after it.
+fn batch_rows(key: &Column, rows: &[u32], lengths: &RangeInclusive<usize>) -> usize {
     let hash = |&row: &u32| hash_rows(&[key.slice(row as usize, 1)], 1)[0];
-    let Some(next) = rows.get(BATCH_ROWS).map(hash) else { return rows.len() };
-    let end = rows[..BATCH_ROWS].partition_point(|row| hash(row) != next);
-    if end >= BATCH_ROWS / 2 { end } else { BATCH_ROWS }
+    let (first, most) = (hash(&rows[0]), rows.len().min(*lengths.end()));
+    // A run that fills a usual batch is not worth mixing with the next.
+    if most > BATCH_ROWS && hash(&rows[BATCH_ROWS]) == first {
+        return rows[..most].partition_point(|row| hash(row) == first).max(BATCH_ROWS);
+    }
+    let Some(next) = rows.get(*lengths.end()).map(hash) else { return rows.len() };
+    let end = rows[..*lengths.end()].partition_point(|row| hash(row) != next);
+    if lengths.contains(&end) { end } else { *lengths.end() }
 }
 
 /// The rows of all parts. Texts get one dictionary, unless there are too many, and are then never copied.

@@ -15,6 +15,7 @@ use crate::{
     incremental::{Incremental, IncrementalSpec},
     key_cache::Entries,
     layers::Layers,
+    long_batches::LONG_BATCH_ROWS,
     punctuation,
 };
 
@@ -69,7 +70,7 @@ pub(crate) trait Operation: Send {
         Ok(())
     }
 
-    /// Takes between one and [`BATCH_ROWS`] rows, or [`Layers::MOST_ROWS`].
+    /// Takes between one and [`LONG_BATCH_ROWS`] rows, or [`Layers::MOST_ROWS`].
     fn push(&mut self, batch: Batch, next: &mut Downstream) -> Result<()>;
 
     /// Takes as many partial groups of rows that it will not be given. Only an aggregate has any.
@@ -443,7 +444,7 @@ impl Downstream<'_, '_> {
     fn deliver(&mut self, batch: &Batch) -> Result<()> {
         self.position.inspect(|&position| self.ledger.charge(position));
         let has_layers = batch.rows() > BATCH_ROWS && Layers::of(batch.columns()).is_some();
-        let (mut offset, mut step) = (0, if has_layers { Layers::MOST_ROWS } else { BATCH_ROWS });
+        let (mut offset, mut step) = (0, if has_layers { Layers::MOST_ROWS } else { self.batch_rows() });
         while offset < batch.rows() {
             let slice = batch.slice(offset, step.min(batch.rows() - offset));
             if slice.is_too_wide() {
@@ -455,6 +456,12 @@ impl Downstream<'_, '_> {
             (0..self.readers.nodes.len()).try_for_each(|reader| self.give(reader, &slice))?;
         }
         Ok(())
+    }
+
+    /// How many rows the readers take at a time. What comes of a [long batch](crate::long_batches) stays whole.
+    pub fn batch_rows(&self) -> usize {
+        let source_rows = self.ledger.lasting.first().map_or(0, Column::rows);
+        if (BATCH_ROWS..=LONG_BATCH_ROWS).contains(&source_rows) { source_rows } else { BATCH_ROWS }
     }
 
     pub fn reader(&self, reader: usize) -> &Node {

@@ -24,6 +24,7 @@ mod key_cache;
 mod keys;
 mod lane;
 mod layers;
+mod long_batches;
 mod order;
 mod outbox;
 mod part;

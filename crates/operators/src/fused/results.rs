@@ -6,7 +6,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     datatypes::DataType,
 };
-use baton_columns::{BATCH_ROWS, Batch, Column, Int, Ints, Selection, simd};
+use baton_columns::{Batch, Column, Int, Ints, Selection, simd};
 use baton_plan::Columns;
 use baton_vector::{Output, Program, Tiles, Uniform, Workspace};
 
@@ -170,7 +170,7 @@ impl Results {
                 return if kept.has_true() { next.visit(path, &mut |_, next| next.emit(rows())) } else { Ok(()) };
             }
             // Only a batch in layers may be larger than others.
-            let step = if layers.is_some() { rows } else { BATCH_ROWS };
+            let step = if layers.is_some() { rows } else { next.batch_rows() };
             let mut slices = (0..rows).step_by(step).map(|first| batch.slice(first, step.min(rows - first)));
             slices.try_for_each(|slice| match exit {
                 Exit::Push => next.visit(parent, &mut |_, next| next.give(*reader, &slice)),

@@ -14,6 +14,7 @@ use crate::{
     Output, Result, bundle,
     keys::SharedDictionary,
     lane::{Downstream, Operation},
+    long_batches::LONG_BATCH_ROWS,
     order::Buckets,
     waiting::Waiting,
 };
@@ -134,7 +135,8 @@ fn compact(batch: &Batch, dictionaries: &[SharedDictionary]) -> Batch {
 /// kept much of; if there are such, and enough for a batch. Most of those are never read, as a later filter drops their rows.
 fn with_costly_columns_unread(batch: &Batch, lasting: &[Column]) -> Option<Batch> {
     let texts: Vec<Column> = lasting.iter().filter(|column| is_row_by_row_text(column)).cloned().collect();
-    let is_dense = !lasting.is_empty() && batch.rows() >= BATCH_ROWS / UNREAD_GAP;
+    let full_rows = lasting.first().map(|source| source.rows().clamp(BATCH_ROWS, LONG_BATCH_ROWS));
+    let is_dense = full_rows.is_some_and(|full_rows| batch.rows() >= full_rows / UNREAD_GAP);
     let unread = |column: &Column| match column.as_unread_take() {
         Some((from, _)) if is_dense && is_small(from) => Some(column.clone()),
         _ => column.as_take_of(&texts).or_else(|| column.detached_hits()),
@@ -150,7 +152,7 @@ fn with_costly_columns_unread(batch: &Batch, lasting: &[Column]) -> Option<Batch
 /// Whether it has at most a batch of short values, and so has whatever it is an unread take of.
 fn is_small(column: &Column) -> bool {
     let data_type = column.data_type();
-    column.rows() <= BATCH_ROWS
+    column.rows() <= LONG_BATCH_ROWS
         && match column.as_unread_take() {
             Some((from, _)) => is_small(from),
             None => data_type.is_primitive() || *data_type == DataType::Boolean || column.detached_hits().is_some(),

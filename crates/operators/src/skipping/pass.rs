@@ -14,7 +14,7 @@ use baton_columns::{BATCH_ROWS, Batch, Mask};
 use baton_sandbox::check_memory;
 
 use super::proof::{Premises, Proof, Rankings};
-use crate::{OperatorStats, Result, aggregate::PartialGroups};
+use crate::{OperatorStats, Result, aggregate::PartialGroups, long_batches};
 
 /// An aggregate's settled groups are merged in every version, so it may have at most one for so many rows.
 const ROWS_PER_GROUP: usize = 8;
@@ -47,6 +47,8 @@ pub struct Pass {
     pub(super) premises: Premises,
     /// The rows of the table, or those that a wider box has left.
     pub(super) input: Arc<Remainder>,
+    /// The same. A proof holds several values for each row, so it takes no long batch.
+    pieces: Vec<Piece>,
     next_piece: AtomicUsize,
     /// The bytes that may still be spent on copies.
     room: AtomicUsize,
@@ -76,17 +78,22 @@ impl Piece {
     pub fn rows(&self) -> Batch {
         self.mask.as_ref().map_or_else(|| self.batch.clone(), |mask| self.batch.filter(mask))
     }
+
+    /// The same rows, in batches of the usual length.
+    fn short(&self) -> impl Iterator<Item = Self> {
+        (0..self.batch.rows()).step_by(BATCH_ROWS).map(|first| {
+            let rows = BATCH_ROWS.min(self.batch.rows() - first);
+            Self { batch: self.batch.slice(first, rows), mask: self.mask.as_ref().map(|mask| mask.slice(first, rows)) }
+        })
+    }
 }
 
 impl Remainder {
     /// All rows of a table.
     pub(super) fn whole(batches: &[Batch], operators: usize) -> Self {
-        let slices = |batch: &Batch| {
-            let slice = |first: usize| batch.slice(first, BATCH_ROWS.min(batch.rows() - first));
-            Vec::from_iter((0..batch.rows()).step_by(BATCH_ROWS).map(slice))
-        };
+        let pieces = |batch: &Batch| Vec::from_iter(Piece { batch: batch.clone(), mask: None }.short());
         Self {
-            pieces: batches.iter().flat_map(slices).map(|batch| Piece { batch, mask: None }).collect(),
+            pieces: batches.iter().flat_map(pieces).collect(),
             rows: batches.iter().map(Batch::rows).sum(),
             stats: vec![OperatorStats::default(); operators],
             ..Self::default()
@@ -106,7 +113,8 @@ impl Remainder {
 
 impl Pass {
     pub(super) fn new(premises: Premises, input: Arc<Remainder>, room: usize) -> Arc<Self> {
-        Arc::new(Self { premises, input, next_piece: 0.into(), room: room.into(), is_abandoned: false.into() })
+        let pieces = input.pieces.iter().flat_map(Piece::short).collect();
+        Arc::new(Self { premises, input, pieces, next_piece: 0.into(), room: room.into(), is_abandoned: false.into() })
     }
 
     /// How many rows it reads.
@@ -169,7 +177,7 @@ impl PassLane {
     /// Does some of the work, and says whether any is left.
     pub fn step(&mut self) -> Result<bool> {
         let (pass, began) = (self.pass.clone(), Instant::now());
-        let next = || pass.input.pieces.get(pass.next_piece.fetch_add(1, Relaxed));
+        let next = || pass.pieces.get(pass.next_piece.fetch_add(1, Relaxed));
         let pieces = std::iter::from_fn(|| next().filter(|_| !pass.is_abandoned.load(Relaxed)));
         let done = pieces.take(STEP_BATCHES).try_fold(0, |done, piece| self.take(&pass, piece).map(|()| done + 1))?;
         self.nanoseconds += began.elapsed().as_nanos() as u64;
@@ -230,8 +238,11 @@ impl PassLane {
 }
 
 /// Adds a copy to those that wait, and makes a piece of those before it if it would not fit in one batch with them.
+///
+/// The first piece is not a long one, as a top-k or a join must look at all of it to learn what it can pass over.
 fn gather(waiting: &mut Vec<Batch>, copy: Batch, pieces: &mut Vec<Piece>) {
-    flush_if(waiting.iter().map(Batch::rows).sum::<usize>() + copy.rows() > BATCH_ROWS, waiting, pieces);
+    let most_rows = if pieces.is_empty() { BATCH_ROWS } else { long_batches::rows_like(&copy) };
+    flush_if(waiting.iter().map(Batch::rows).sum::<usize>() + copy.rows() > most_rows, waiting, pieces);
     waiting.push(copy);
 }
 
