@@ -13,13 +13,13 @@ use crate::{
     rules::Rewritten,
 };
 
-/// The rest of the run must be priced at no more than this part of what it is now, apart from what no plan avoids. Prices are rough.
+/// The rest of the run, with its new epoch, must be priced at no more than this part of what it is now, apart from what no plan avoids. Prices are rough.
 const MOST_PRICE_RATIO: f64 = 0.75;
-/// The gain must also pay for a new epoch: so many nanoseconds, and so many more for each worker that the coordinator
+/// To begin a new epoch takes so many nanoseconds, and so many more for each worker that the coordinator
 /// calls.
 const EPOCH: f64 = 50e6;
 const EPOCH_PER_WORKER: f64 = 1e6;
-/// And it must be this much in each iteration. Below that, messages decide the time, and their price is the roughest.
+/// The gain must be this much in each iteration. Below that, messages decide the time, and their price is the roughest.
 const LEAST_ITERATION_GAIN: f64 = 750e3;
 /// Counts say little about iterations that are further off than this.
 const HORIZON_ITERATIONS: u64 = 200;
@@ -77,12 +77,16 @@ pub fn replan(plan: &Plan, shown: &[Count], iterations: u64, replanning: Replann
         proposals.into_iter().min_by(|a, b| a.0.price.total_cmp(&b.0.price))?;
     let (present_price, shaping) = (going_on.price(), shaping.clone());
 
-    let least_gain =
-        (EPOCH + EPOCH_PER_WORKER * plan.sizing.workers as f64).max(LEAST_ITERATION_GAIN * iterations as f64);
+    // The versions in flight are begun again, and as many more run before the operators have learnt what they knew.
+    let lost_part = 2.0 * plan.graph.in_flight as f64 / iterations.max(1) as f64;
+    let new_epoch = EPOCH + EPOCH_PER_WORKER * plan.sizing.workers as f64 + price * lost_part.min(1.0);
+    let least_gain = LEAST_ITERATION_GAIN * iterations as f64;
     let avoidable = present_price - going_on.unavoidable();
     let pays = match replanning {
         Replanning::Never => false,
-        Replanning::IfItPays => present_price - price >= least_gain.max(avoidable * (1.0 - MOST_PRICE_RATIO)),
+        Replanning::IfItPays => {
+            present_price - price - new_epoch >= least_gain.max(avoidable * (1.0 - MOST_PRICE_RATIO))
+        }
         Replanning::Eagerly => price < present_price,
     };
     let percent = 100.0 * price / present_price;
