@@ -137,6 +137,7 @@ pub(crate) const RULES: &[Rule] = {
         // After `reuse-fixed-keys`, whose numbered groups it keeps the totals of.
         rule("update-changed-rows", Enabled, Stages(incremental::update_changed_rows)),
         rule(KEEP_PARTIAL_GROUPS, Enabled, Layout),
+        rule(OVERLAP_VERSIONS, Enabled, Layout),
     ]
 };
 
@@ -148,6 +149,9 @@ pub(crate) const EXCHANGE_BY_MACHINE: &str = "exchange-by-machine";
 
 /// Lets a split's partial groups be kept beside its rows: see `cut/partial_groups.rs`.
 pub(crate) const KEEP_PARTIAL_GROUPS: &str = "keep-partial-groups";
+
+/// Keeps a stage that reads an input's rows from waiting for the newest state: see `cut/join.rs`.
+pub(crate) const OVERLAP_VERSIONS: &str = "overlap-versions";
 
 /// Whether the layout may make the choice that has this name.
 pub(crate) fn is_enabled(name: &str, graph: &Graph, sizing: Sizing) -> bool {

@@ -6,7 +6,7 @@ use baton_plan::{Graph, Sizing};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::rules::{FETCH_BY_KEY, KEEP_PARTIAL_GROUPS, RULES, When, position_of};
+use crate::rules::{FETCH_BY_KEY, KEEP_PARTIAL_GROUPS, OVERLAP_VERSIONS, RULES, When, position_of};
 
 /// The rules that the optimizer leaves out. It is written as their names with commas between them, or as `none`, `all`
 /// or `random`. With `random`, each workflow leaves out its own half of the rules, and the same half in every run.
@@ -40,7 +40,8 @@ pub fn optional_rules() -> impl Iterator<Item = &'static str> {
 
 /// The same `sizing`, with the rules off that no earlier edition had. A run's stored figures fit only the plan that it had then.
 pub fn without_new_rules(sizing: Sizing) -> Sizing {
-    let disabled = DisabledRules(sizing.disabled_rules).and(&["split-searched-joins", KEEP_PARTIAL_GROUPS]);
+    let disabled =
+        DisabledRules(sizing.disabled_rules).and(&["split-searched-joins", KEEP_PARTIAL_GROUPS, OVERLAP_VERSIONS]);
     Sizing { disabled_rules: disabled.0, ..sizing }
 }
 

@@ -148,21 +148,28 @@ impl Cutter<'_> {
         let own_stage = self.draft.taps[probe.tap].stage;
         let stage = self.draft.stage(probe.tap);
         let (scope, placement, is_scan) = (stage.scope, stage.placement, matches!(stage.source, Source::Inputs { .. }));
+        let is_prepared =
+            matches!(stage.source, Source::Table(source) if self.draft.tables[source].scope == Scope::Once);
         if self.draft.any_upstream(table, |stage| stage == own_stage) {
             // A diamond: the table is complete only once the probing rows have all been made, so they must be kept.
             let Stored { table, columns } = self.draft.store(&probe, kept, &Move::Stay, &owner);
             return Flow { tap: self.draft.read(table, scope, placement), columns };
         }
-        if is_scan && scope == Scope::EachVersion && self.follows_carried(table) {
-            // The next day's files can be decoded while this day's update is still under way.
+        // The next day's files can be decoded while this day's update is still under way.
+        let may_decode = is_scan && self.follows(table, |role| matches!(role, Role::Carried(_)));
+        // A stage that waited for the newest state would run in one version at a time, however many are in flight.
+        let may_overlap = self.overlaps_versions
+            && (is_scan || is_prepared)
+            && self.follows(table, |role| matches!(role, Role::NewestState(_)));
+        if scope == Scope::EachVersion && (may_decode || may_overlap) {
             return self.draft.stream(&probe, kept, &Move::Stay, &owner);
         }
         probe
     }
 
-    /// Whether a table must wait for the iteration before.
-    fn follows_carried(&self, table: TableId) -> bool {
-        let is_carried = |table: TableId| matches!(self.draft.tables[table].role, Role::Carried(_));
-        is_carried(table) || self.draft.any_upstream(table, |stage| self.draft.awaited(stage).any(is_carried))
+    /// Whether a table has such a role, or must wait for one that has.
+    fn follows(&self, table: TableId, is_role: fn(Role) -> bool) -> bool {
+        let has_role = |table: TableId| is_role(self.draft.tables[table].role);
+        has_role(table) || self.draft.any_upstream(table, |stage| self.draft.awaited(stage).any(has_role))
     }
 }

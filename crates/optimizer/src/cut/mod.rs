@@ -47,6 +47,8 @@ pub(crate) fn cut(original: Arc<Graph>, sizing: Sizing, facts: &Facts, layout: &
         draft: Draft::default(),
         flows: HashMap::new(),
         small_partials: BTreeSet::new(),
+        overlaps_versions: graph.in_flight > 1
+            && crate::rules::is_enabled(crate::rules::OVERLAP_VERSIONS, graph, sizing),
     };
     cutter.add_given_tables();
     // In order, so that no chain of steps is long enough to exhaust the stack.
@@ -79,6 +81,8 @@ struct Cutter<'a> {
     flows: HashMap<(NodeId, Home), Flow>,
     /// The partial aggregates that are expected to have few groups.
     small_partials: BTreeSet<TapId>,
+    /// Whether a version may begin before the one before it has made its state.
+    overlaps_versions: bool,
 }
 
 impl Cutter<'_> {

@@ -9,6 +9,10 @@ use super::{compile, sizing};
 /// Its snapshot shows the long form of the plan, which says what is skipped.
 const SKIPPING: &str = "out: SELECT claim_id FROM claims JOIN bar USING (region) WHERE amount_cents > cutoff";
 
+/// Its state moves by `out`, with three versions in flight, and its claims are so few that the coordinator has them all.
+const OVERLAPPING: &str =
+    "out: SELECT region, count(*) AS n FROM claims JOIN bar USING (region) WHERE day > cutoff GROUP BY 1";
+
 /// For each rule that has a switch, steps whose plan it changes.
 const OPTIONAL: &[(&str, &str)] = &[
     (
@@ -143,6 +147,7 @@ const OPTIONAL: &[(&str, &str)] = &[
         "keep-partial-groups",
         "out: SELECT sum(day % (latest + $iteration)) AS x FROM claims, (SELECT max(day) AS latest FROM claims)",
     ),
+    ("overlap-versions", OVERLAPPING),
 ];
 
 /// Likewise for the rules that have none. Their snapshots have only the plan with the rule.
@@ -158,18 +163,23 @@ fn explain(query: &str, sizing: Sizing) -> String {
         _ if query.contains("(rules)") => {
             "rules: {start: \"SELECT 1 AS rule_id, 'day > 3' AS predicate, 9 AS weight\"}"
         }
+        OVERLAPPING => {
+            "bar: {start: 'SELECT DISTINCT region, 5 AS cutoff FROM claims', \
+             next: 'SELECT region, cutoff + n FROM bar JOIN out USING (region)'}"
+        }
         _ if query.contains(" bar") => "bar: {start: 'SELECT 0 AS region, 5 AS cutoff'}",
         _ => "",
     };
     let cases = "carry: {cases: {key: [claim_id], start: 'SELECT claim_id, true AS is_open FROM claims'}}\n";
     let carry = if query.contains(" cases") { cases } else { "" };
     let models = if query.contains("(gbm") { "models: {gbm: gbm.txt}\n" } else { "" };
+    let (in_flight, claims) = if query == OVERLAPPING { (3, 1000) } else { (1, 10_000_000) };
     let steps = query.replace('\n', "\n  ");
     let workflow = format!(
-        "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50}}\n\
+        "name: test\ninputs: {{claims: claims/, policies: policies/}}\nloop: {{iterations: 50, in_flight: {in_flight}}}\n\
          {carry}{models}state: {{{state}}}\nsteps:\n  {steps}\nsinks: {{out: {{from: out}}}}\n"
     );
-    let plan = plan(compile(&workflow, 10_000_000), sizing);
+    let plan = plan(compile(&workflow, claims), sizing);
     if query == SKIPPING { format!("{plan:#}") } else { plan.to_string() }
 }
 
