@@ -12,13 +12,8 @@ use baton_columns::Batch;
 use baton_operators::{Output, bundle};
 use baton_plan::{EdgeId, Route, Scope};
 use baton_protocol::{Rank, grid::Way};
-use bytes::Bytes;
 
-use super::{
-    condense::{concat_alike, full_batches},
-    inlet::Rows,
-    topology::Topology,
-};
+use super::{condense::full_batches, topology::Topology};
 use crate::message::Fault;
 
 /// A worker's bundles for one column of the grid may have so many times as much as one of its quiet channels. With more, there are
@@ -82,7 +77,7 @@ impl Topology {
     pub fn rebundle(
         &self,
         edge: EdgeId,
-        bundles: Vec<Bytes>,
+        bundles: Vec<Batch>,
         next: impl Fn(Rank) -> Rank,
     ) -> Result<Vec<(Rank, Batch)>, Fault> {
         let relay = |&destination: &u32| next(self.place(edge, destination as usize).0) as u32;
@@ -91,7 +86,7 @@ impl Topology {
     }
 
     /// On the last relay: the rows of these bundles, by receiver and part.
-    pub fn unbundle(&self, edge: EdgeId, bundles: Vec<Bytes>) -> Result<BTreeMap<(Rank, usize), Vec<Batch>>, Fault> {
+    pub fn unbundle(&self, edge: EdgeId, bundles: Vec<Batch>) -> Result<BTreeMap<(Rank, usize), Vec<Batch>>, Fault> {
         let mut pieces = BTreeMap::<_, Vec<_>>::new();
         for (all, destinations) in self.open_bundles(edge, bundles)? {
             for (destination, batch) in bundle::split(&bundle::contents(&all), &destinations) {
@@ -101,11 +96,10 @@ impl Topology {
         Ok(pieces)
     }
 
-    /// Joins them, and gives each row's destination.
-    fn open_bundles(&self, edge: EdgeId, bundles: Vec<Bytes>) -> Result<Vec<(Batch, Vec<u32>)>, Fault> {
-        let bundles = bundles.into_iter().map(|it| Rows::Encoded(it).decode()).collect::<Result<Vec<_>, _>>()?;
+    /// Gives each row's destination.
+    fn open_bundles(&self, edge: EdgeId, bundles: Vec<Batch>) -> Result<Vec<(Batch, Vec<u32>)>, Fault> {
         let open = |all: Batch| self.destinations_in(edge, &all).map(|destinations| (all, destinations));
-        concat_alike(&bundles).map(open).collect::<Option<_>>().ok_or_else(|| Fault::garbled("a bundle is damaged"))
+        bundles.into_iter().map(open).collect::<Option<_>>().ok_or_else(|| Fault::garbled("a bundle is damaged"))
     }
 
     fn destinations_in(&self, edge: EdgeId, bundle: &Batch) -> Option<Vec<u32>> {

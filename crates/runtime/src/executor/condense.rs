@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_columns::{BATCH_ROWS, Batch, Column, Iteration};
+use baton_operators::RelayTopK;
 use baton_protocol::{Version, frame::Data};
 use bytes::Bytes;
 
@@ -15,9 +16,37 @@ const THINNING_DIVISOR: usize = 4;
 /// many times what came, they go on as they came. Up to that, they may only have been unpacked.
 const GROWTH_FACTOR: usize = 8;
 /// Up to this size, a batch costs its receiver more for being a batch than for its rows.
-const SMALL_BYTES: usize = 4 << 10;
+pub(super) const SMALL_BYTES: usize = 4 << 10;
 
 impl Executor {
+    /// Joins bundles, and drops the rows that a top-k cannot want before anything is cut or sent on.
+    pub(super) fn join_bundles(
+        &self,
+        relayed: &Relayed,
+        version: Version,
+        bundles: Vec<Bytes>,
+    ) -> Result<Vec<Batch>, Fault> {
+        let bytes: usize = bundles.iter().map(Bytes::len).sum();
+        let bundles = bundles.into_iter().map(|it| Rows::Encoded(it).decode()).collect::<Result<Vec<_>, _>>()?;
+        let Some(top_k) = self.thinning(relayed, bytes) else {
+            return Ok(concat_alike(&bundles).collect());
+        };
+        // The top-k knows its columns by their positions, so the destinations go behind them meanwhile.
+        let rotated = |rows: &Batch, rotate: fn(&mut [Column], usize)| {
+            let mut columns = rows.columns().to_vec();
+            rotate(&mut columns, rows.columns().len().min(1));
+            Batch::new(columns, rows.rows())
+        };
+        let rows = concat_alike(&bundles).flat_map(full_batches).map(|rows| rotated(&rows, <[_]>::rotate_left));
+        let kept = top_k.apply(rows.collect(), &Iteration::new(version, false, Vec::new(), self.rules.clone()))?;
+        Ok(kept.iter().map(|rows| rotated(rows, <[_]>::rotate_right)).collect())
+    }
+
+    /// The edge's top-k, if it has one and so many bytes are worth it.
+    fn thinning<'a>(&self, relayed: &'a Relayed, bytes: usize) -> Option<&'a RelayTopK> {
+        relayed.top_k.as_ref().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR)
+    }
+
     /// All that one receiver gets: the `rows` that were addressed to it, and those of bundles, by part.
     pub(super) fn condense(
         &self,
@@ -28,8 +57,8 @@ impl Executor {
     ) -> Result<Vec<Data<Bytes>>, Fault> {
         let sizes = rows.iter().map(|data| data.bytes).chain(by_part.values().flatten().map(Batch::bytes));
         let bytes: usize = sizes.sum();
-        if let Some(top_k) = relayed.top_k.as_ref().filter(|_| bytes > self.start.tuning.quiet_bytes / THINNING_DIVISOR)
-        {
+        // Bundles alone have been thinned already.
+        if let Some(top_k) = self.thinning(relayed, bytes).filter(|_| !rows.is_empty()) {
             let mut thinned = by_part.clone();
             for data in &rows {
                 thinned.entry(data.part).or_default().push(Rows::Encoded(data.rows.clone()).decode()?);

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::{Executor, version};
 use crate::{
     SlowRanks, fan_out,
-    message::{Body, Effort, Fault, Joined, Open, Request, RetryableFailure, Start, Work},
+    message::{Body, Effort, Fault, Joined, Open, Request, RetryableFailure, Start, Topic, Work},
 };
 
 /// A hub passes checkpoints on once they have brought this many bytes, though more are to come.
@@ -157,14 +157,15 @@ impl Executor {
     }
 
     pub(super) fn open_row(self: &Arc<Self>, open: &Open, row: Vec<(Rank, Work)>) -> Result<(), Fault> {
-        for (rank, work) in row {
-            let open = open.with(work);
-            if rank == self.topology.rank {
-                version::open(self, open)?;
-            } else if rank < self.start.worker_group.len() {
-                self.send(rank, Body::Open(open));
-            } else {
-                return Err(Fault::garbled("an `Open` came for a worker that is not in the worker group"));
+        if row.iter().any(|(rank, _)| *rank >= self.start.worker_group.len()) {
+            return Err(Fault::garbled("an `Open` came for a worker that is not in the worker group"));
+        }
+        // A row is always listed in the same order, so each `Open` of a worker takes the same way as the one before.
+        for (leader, mut own) in self.by_leader(row) {
+            match &mut own[..] {
+                [(_, work)] if leader == self.topology.rank => version::open(self, open.with(std::mem::take(work)))?,
+                [(_, work)] => self.send(leader, Body::Open(open.with(std::mem::take(work)))),
+                _ => self.send(leader, Body::OpenRow { open: open.clone(), own }),
             }
         }
         Ok(())
@@ -172,7 +173,8 @@ impl Executor {
 
     /// `Checkpoint` has passed through all of this worker's stages.
     pub(super) fn send_checkpoint(self: &Arc<Self>, version: Version, checkpoint: Checkpoints) {
-        self.send(self.hub_of(self.topology.rank), Body::Checkpoint { version, checkpoints: checkpoint });
+        let body = Body::Checkpoint { version, checkpoints: checkpoint };
+        self.send_in_convoy(self.hub_of(self.topology.rank), (Topic::Checkpoint, version), body);
     }
 
     /// Who stands between a worker and the coordinator. Without a grid that is the coordinator itself.

@@ -57,7 +57,7 @@ impl Executor {
         Ok(())
     }
 
-    fn hand_on(self: &Arc<Self>, hop: Rank, from: Rank, forward: Forward) {
+    pub(super) fn hand_on(self: &Arc<Self>, hop: Rank, from: Rank, forward: Forward) {
         let stream = forward.stream;
         if hop == forward.to {
             return self.send_unhurried(hop, stream, vec![forward.message]);

@@ -16,7 +16,7 @@
 //!   `head_start`. A row may stay and `fetch` its matches. `waves` keeps what a shuffle has brought, and `restore` reads tables back from disk.
 //! - From one version to the next: `carried`; and on the coordinator, `feedback` and `until`.
 //! - Into the checkpoint: `sink` sorts the sinks' rows, and `files` makes large ones and carried rows durable.
-//! - To other workers: `links`; and in a grid, `linger`, `relay`, `bundles`, `condense` and `hub`. By `whereabouts`, an empty exchange sends nothing.
+//! - To other workers: `links`; and in a grid, `linger`, `relay`, `bundles`, `condense`, `hub` and `convoys`. By `whereabouts`, an empty exchange sends nothing.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
 //!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
@@ -29,6 +29,7 @@ mod bundles;
 mod carried;
 mod carried_files;
 mod condense;
+mod convoys;
 mod departure;
 mod differences;
 mod effort;
@@ -146,6 +147,7 @@ pub struct Executor {
     /// By edge.
     relayed: Vec<Option<Relayed>>,
     hub: Hub,
+    convoys: convoys::Convoys,
     inlets: Inlets,
     tables: Tables,
     fetches: Fetches,
@@ -246,6 +248,7 @@ impl Executor {
             relayed: (0..plan.edges.len()).map(|edge| Relayed::new(&topology, edge)).collect(),
             outlines: plan.stages.iter().map(outline::Outline::of).collect(),
             hub: Hub::default(),
+            convoys: convoys::Convoys::new(&topology, start.coordinator),
             fetches: Fetches::default(),
             lingering: topology.gateways.is_some().then(linger::Lingering::new),
             inlets: Inlets::new(&topology, memory.clone(), start.first),
@@ -411,6 +414,7 @@ impl Executor {
             }
             (Body::Share { version, stage, lot, step }, _) => self.receive_share(from, (version, stage, lot), step),
             (Body::Forward(forward), _) => self.forward(from, forward),
+            (Body::Convoy { to, topic, version, forward }, _) => self.join_convoy(from, (to, topic, version), forward),
             (Body::Stop, _) => return self.stop_row(false),
             (Body::Interrupt, _) => return self.stop_row(true),
             (Body::Fault { .. } | Body::Obstacle(_) | Body::Hindrance(_) | Body::Notice, None) => {

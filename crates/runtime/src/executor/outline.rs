@@ -1,13 +1,15 @@
 //! What every version needs to know of a stage. It is read off the plan once for an epoch.
 
-use baton_plan::{JoinKind, Operator, Pipe, Stage, TableId};
+use baton_plan::{JoinKind, Operator, Pipe, RuleCall, Stage, TableId};
 
 pub(super) struct Outline {
     /// See [`Stage::lookups`].
     pub lookups: Vec<TableId>,
     pub operators: usize,
     pub fetches: usize,
-    pub applies_rules: bool,
+    /// See [`Stage::rule_calls`].
+    pub rule_calls: Vec<RuleCall>,
+    pub has_top_k: bool,
     pub needs_newest_rules: bool,
     /// Whether a lane that gets no rows gives none, and cannot fail. It need not run then.
     pub is_idle_without_rows: bool,
@@ -17,15 +19,17 @@ pub(super) struct Outline {
 
 impl Outline {
     pub fn of(stage: &Stage) -> Self {
-        let (operators, applies_rules) = (stage.operators(), !stage.rule_calls().is_empty());
+        let (operators, rule_calls) = (stage.operators(), Vec::from_iter(stage.rule_calls().into_iter().cloned()));
         // A bad rule is an error even where no row meets it.
-        let is_idle_without_rows = !applies_rules && operators.iter().all(|pipe| is_idle_without_rows(&pipe.operator));
+        let is_idle_without_rows =
+            rule_calls.is_empty() && operators.iter().all(|pipe| is_idle_without_rows(&pipe.operator));
         let gates = stage.pipes.iter().map(gate).collect::<Option<_>>();
         Self {
             lookups: stage.lookups(),
             operators: operators.len(),
             fetches: stage.fetches().len(),
-            applies_rules,
+            rule_calls,
+            has_top_k: operators.iter().any(|pipe| matches!(pipe.operator, Operator::PartialTopK { .. })),
             needs_newest_rules: stage.needs_newest_rules(),
             is_idle_without_rows,
             gates: gates.filter(|_| is_idle_without_rows && !stage.skips_settled_rows).unwrap_or_default(),

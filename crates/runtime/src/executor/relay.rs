@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Executor, allowance::contain, inlet::Rows, topology::Topology, version::Opened};
-use crate::message::{Body, Fault};
+use crate::message::{Body, Fault, Topic};
 
 /// A channel that is used once has its connection to pay for too, so it stays quiet with so many times as much.
 const ONCE_FACTOR: usize = 2;
@@ -148,7 +148,10 @@ impl Executor {
             let (run, epoch, to) = (&self.start.run.id, self.start.epoch, &self.start.worker_group[relay].name);
             trace!(self, event = "marker_sent", run, epoch, version, marker = "closing", edge, to);
             closing.shared.extend_from_slice(&shared);
-            self.send(relay, Body::Closing(edge, closing));
+            match relayed.senders {
+                1 => self.send(relay, Body::Closing(edge, closing)),
+                _ => self.send_in_convoy(relay, (Topic::Closing(edge), version), Body::Closing(edge, closing)),
+            }
         }
     }
 
@@ -159,7 +162,7 @@ impl Executor {
         let Some(whole) = relayed.relay.lock().accept(closing).map_err(Fault::garbled)? else { return Ok(()) };
         let sizes = whole.shared.iter().chain(whole.rows.iter().map(|(_, data)| &data.rows)).map(Bytes::len);
         if sizes.sum::<usize>() < INLINE_BYTES {
-            contain(|| self.pass_on(edge, whole))?.into_iter().for_each(|(to, body)| self.send(to, body));
+            self.send_by_machine(contain(|| self.pass_on(edge, whole))?);
             return Ok(());
         }
         // A later version may overtake this, which does no harm: each message is whole, and names its version.
@@ -167,7 +170,7 @@ impl Executor {
         self.spawn_for(version, async move {
             let executor = this.clone();
             let messages = this.compute(version, None, move || executor.pass_on(edge, whole)).await?;
-            messages.into_iter().for_each(|(to, body)| this.send(to, body));
+            this.send_by_machine(messages);
             Ok(())
         });
         Ok(())
@@ -176,7 +179,7 @@ impl Executor {
     /// What to send to whom, once all of this relay's senders have closed a version.
     fn pass_on(&self, edge: EdgeId, mut whole: Closing<Bytes>) -> Result<Vec<(Rank, Body)>, Fault> {
         let (topology, relayed) = (&self.topology, self.relayed[edge].as_ref().expect("it has been relayed"));
-        let (way, rank, version) = (topology.way(edge, whole.columns), topology.rank, whole.version);
+        let (way, rank, version) = (topology.way(edge, whole.version, whole.columns), topology.rank, whole.version);
         let is_last = whole.is_relayed || !way.has_second_relay() || relayed.receivers.len() == 1;
         let is_served = |&to: &Rank| way.relay(if whole.is_relayed { to } else { rank }, to) == rank;
         let served = Vec::from_iter(relayed.receivers.iter().copied().filter(is_served));
@@ -185,6 +188,7 @@ impl Executor {
         let (shared, has_bundles) = (std::mem::take(&mut whole.shared), topology.has_bundles(edge));
         let (bundles, broadcast) =
             if has_bundles { (shared, Vec::new()) } else { (Vec::new(), topology.join(shared)?) };
+        let bundles = self.join_bundles(relayed, version, bundles)?;
         let mut pieces = whole.cut(&served, next).map_err(Fault::garbled)?;
         let astray = || Fault::garbled("a bundle has gone astray");
         if !is_last {

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use baton_columns::Batch;
-use baton_plan::{EvalError, Operator, Placement, Role, Scope, Source, StageId, Target};
+use baton_plan::{EvalError, Placement, Role, Scope, Source, StageId, Target};
 use baton_protocol::BEFORE_LOOP;
 use datafusion_common::ScalarValue;
 use futures::{
@@ -60,7 +60,7 @@ pub(super) async fn run(opened: &Arc<Opened>, id: StageId) -> Result<(), Fault> 
         Placement::Scattered => lanes_at_once(executor, id),
         _ => executor.topology.parts(Target::Stage(id)),
     };
-    if outline.applies_rules && lanes > 1 {
+    if !outline.rule_calls.is_empty() && lanes > 1 {
         bind_rules(opened, id).await?;
     }
     let slot = slot(opened, id).await;
@@ -141,9 +141,6 @@ pub(super) async fn slot(opened: &Arc<Opened>, id: StageId) -> Slot {
 /// when the threads come free.
 async fn bind_rules(opened: &Arc<Opened>, id: StageId) -> Result<(), EvalError> {
     let (executor, version) = (&opened.executor, opened.version);
-    if executor.plan.stages[id].rule_calls().is_empty() {
-        return Ok(());
-    }
     let (_turn, opened) = (opened.binding.lock().await, opened.clone());
     let bind = move || {
         opened.bind_rules(id);
@@ -161,7 +158,7 @@ pub(super) fn awaits_bucket(Executor { plan, start, .. }: &Executor, id: StageId
 fn lanes_at_once(executor: &Executor, id: StageId) -> usize {
     let Executor { host, memory, plan, start, .. } = executor;
     let is_reader = matches!(plan.stages[id].source, Source::Inputs { .. });
-    let per_thread = if start.is_tight || plan.stages[id].fetches().is_empty() { 1 } else { fetch::LANES_PER_THREAD };
+    let per_thread = if start.is_tight || executor.outlines[id].fetches == 0 { 1 } else { fetch::LANES_PER_THREAD };
     let per_thread = per_thread + usize::from(awaits_bucket(executor, id));
     (host.runtime.threads() * per_thread).min(if is_reader { memory.readers() } else { usize::MAX })
 }
@@ -212,7 +209,7 @@ async fn intakes(slot: &Slot) -> Result<Vec<Intake>, Fault> {
                     shared_by(lanes, remainder.batches(), |batch| Some(Ok(batch)))
                 }
                 (Placement::Scattered, None) if rows > 0 => {
-                    let ranks = stage.operators().iter().any(|it| matches!(it.operator, Operator::PartialTopK { .. }));
+                    let ranks = executor.outlines[slot.stage].has_top_k;
                     let lane_rows = if ranks { MIN_REDUCING_LANE_ROWS } else { MIN_LANE_ROWS };
                     let lanes = (rows / lane_rows).clamp(1, threads);
                     let own = |lane| Intake::Feed(Box::new(morsels(&parts).skip(lane).step_by(lanes).flat_map(load)));

@@ -6,14 +6,14 @@ use baton_columns::{Batch, Column};
 use baton_operators::{Destinations, Output};
 use baton_plan::{EdgeId, EvalError, Placement, Plan, Role, Route, Scope, Target};
 use baton_protocol::{
-    Rank,
+    Rank, Version,
     frame::Data,
     gateways::Gateways,
     grid::{Grid, Way},
 };
 use baton_submission::Tuning;
 
-use super::{inlet::Rows, machines::Machines, relay::QuietLimit, version::Opened};
+use super::{condense::SMALL_BYTES, inlet::Rows, machines::Machines, relay::QuietLimit, version::Opened};
 use crate::message::Start;
 
 /// A longer frame would keep the markers of other channels waiting.
@@ -210,9 +210,14 @@ impl Topology {
     }
 
     /// The edge's way through so many columns of the grid. One column does for an edge with one receiver.
-    pub fn way(&self, edge: EdgeId, columns: usize) -> Way {
-        let is_funnel = self.placement(self.plan.edges[edge].to) == Placement::Coordinator;
-        self.grid.expect("only a grid has relays").way(if is_funnel { 1 } else { columns }, self.way_numbers[edge])
+    ///
+    /// Several are taken for many rows, which may be more work for a relay than its own. If the same workers had that in every
+    /// version, the loop would go at their pace. So the columns take turns.
+    pub fn way(&self, edge: EdgeId, version: Version, columns: usize) -> Way {
+        let grid = self.grid.expect("only a grid has relays");
+        let columns = if self.placement(self.plan.edges[edge].to) == Placement::Coordinator { 1 } else { columns };
+        let turn = if columns > 1 { version as usize * columns.min(grid.width()) } else { 0 };
+        grid.way(columns, self.way_numbers[edge] + turn)
     }
 
     /// Whether relays may copy the edge's rows. They give them to all receivers, so a sender's channel to itself is then
@@ -278,7 +283,9 @@ impl Topology {
         }
         // Slices share their buffers, a dictionary above all, so each is charged only its part of the whole.
         let (whole_bytes, whole_rows) = (batch.bytes(), batch.rows().max(1));
-        let fixed = sent.fixed_in(edge, &batch).filter(|(positions, _)| {
+        // Relays cannot join frames that have their fixed columns apart, so each worker would get one from every other.
+        let is_joined = self.is_relayed_broadcast(edge) && whole_bytes <= SMALL_BYTES;
+        let fixed = sent.fixed_in(edge, &batch).filter(|_| !is_joined).filter(|(positions, _)| {
             let other_bytes = batch.bytes() - batch.project(positions).bytes();
             other_bytes <= MAX_FRAME_BYTES.min(FIXED_WINDOWS * self.windows[edge])
         });

@@ -191,12 +191,12 @@ impl Opened {
 
     /// Compiles the rule sets that a stage applies, unless that is done. This is for a compute thread.
     pub fn bind_rules(&self, stage: StageId) {
-        self.executor.plan.stages[stage].rule_calls().into_iter().for_each(|call| self.iteration.bind_ahead(call));
+        self.executor.outlines[stage].rule_calls.iter().for_each(|call| self.iteration.bind_ahead(call));
     }
 
     /// The way that an edge's quiet channels take through the grid.
     pub fn way(&self, edge: EdgeId) -> Way {
-        self.executor.topology.way(edge, self.work.columns[edge])
+        self.executor.topology.way(edge, self.version, self.work.columns[edge])
     }
 
     /// The stages that run on this worker.

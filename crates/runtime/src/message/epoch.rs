@@ -64,7 +64,7 @@ impl Message {
         let kind = match self.body {
             Body::Credit(..) | Body::Sink { step: SinkStep::Credit(_), .. } | Body::Share { .. } => 1,
             Body::Fetch(_) => 2,
-            Body::Sink { step: SinkStep::Shipment(_) | SinkStep::Offers(_), .. } => 3,
+            Body::Sink { step: SinkStep::Shipment(_) | SinkStep::Offers(_), .. } | Body::Convoy { .. } => 3,
             Body::Frames(edge, _) | Body::Closing(edge, _) | Body::Merged(edge, _) => 4 + edge as u64,
             _ => 0,
         };
@@ -124,6 +124,19 @@ pub enum Body {
     Share { version: Version, stage: StageId, lot: usize, step: ShareStep },
     /// From the coordinator, in place of [`Self::Stop`]: another epoch is to follow, and will want this one's tables.
     Interrupt,
+    /// To the leader of a convoy, which sends it on once it has the same from all members. A large message goes by itself.
+    Convoy { to: Rank, topic: Topic, version: Version, forward: Option<Forward> },
+}
+
+/// What the messages of one convoy are about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    /// The end of a version on this edge.
+    Closing(EdgeId),
+    /// The rows of the sink at this position of the workflow.
+    Offers(usize),
+    /// The end of a version on the whole worker.
+    Checkpoint,
 }
 
 /// What those two say.
@@ -146,6 +159,7 @@ impl Body {
                 | Self::Closing(..)
                 | Self::Merged(..)
                 | Self::Forward(_)
+                | Self::Convoy { .. }
         )
     }
 }

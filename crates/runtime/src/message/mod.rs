@@ -8,7 +8,7 @@ mod sink;
 
 pub use self::{
     call::{Donor, Effort, Forecast, Haste, Holding, Holdings, Joined, Reply, Request, Start},
-    epoch::{Body, Forward, Hindrance, Message, Open, Piece, ShareStep, Supply, Waves, Work},
+    epoch::{Body, Forward, Hindrance, Message, Open, Piece, ShareStep, Supply, Topic, Waves, Work},
     fault::{Fault, RetryableFailure},
     fetch::{FetchId, Fetching},
     sink::{Held, Offer, Offers, Shipment, SinkStep, Sorted, Splitters},

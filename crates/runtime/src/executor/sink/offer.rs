@@ -7,7 +7,7 @@ use baton_columns::{Batch, Selection, hash_int};
 use super::{Buffers, ROW_BYTES, Sort, check::refuse_rows, least_bytes, size_of_rows};
 use crate::{
     executor::{Executor, allowance::Claim, topology::check_savable},
-    message::{Fault, Offer, Offers, SinkStep},
+    message::{Body, Fault, Offer, Offers, SinkStep, Topic},
 };
 
 /// A table may outgrow its limit so many times by repeating its texts, which take little room until they are saved.
@@ -21,7 +21,9 @@ impl Sort {
         let is_sender = matches!(offer, Some(Offer::Sample { .. }));
         self.count_sent(offer.as_ref().map_or(0, Offer::bytes));
         let hub = self.executor.hub_of(self.executor.topology.rank);
-        self.send(hub, SinkStep::Offers(Offers { workers: 1, offers: Vec::from_iter(offer) }));
+        let ((version, sink), offers) = (self.key(), Offers { workers: 1, offers: Vec::from_iter(offer) });
+        let body = Body::Sink { version, sink, step: SinkStep::Offers(offers) };
+        self.executor.send_in_convoy(hub, (Topic::Offers(sink), version), body);
         if is_sender { self.ship(buffers).await } else { Ok(()) }
     }
 
