@@ -19,7 +19,7 @@ in which it asked. The joined rows stay with their split, so they are cached, st
 - **A lane stops and waits for its answers.** That keeps the operator simple. The thread stays busy because a fetching
   stage runs three lanes for each thread. They take turns by whole splits, or they would all come to wait at once.
 - **Answering goes first.** A lane ends its step after the current batch if a request is waiting, which matters on a
-  worker with one thread. Each worker has at most 64 requests under way, and begins with the worker after itself.
+  worker with one thread. Each worker had at most 64 requests under way ([now a window's all leave at once](the-load-at-its-limit.md)), and begins with the worker after itself.
 - **After the keys have been found, it is the ordinary join.** So any key type, NULLs, repeated keys, further conditions,
   and inner, left, semi, anti and mark joins all work, and the tests compare both with one model.
 - **If it runs out of memory, the run goes on without it.** A holder needs its whole part of the table in memory, where a
