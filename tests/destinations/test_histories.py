@@ -1,11 +1,15 @@
 """One table of histories, for every kind of destination: what is called delivered is there, once."""
 
 import contextlib
+import json
 import shutil
 
 import pytest
 
 from harness import wait_for
+from harness.command import TIMEOUT_S
+from kafka.test_sinks import group_of, read, set_mark
+from test_postgres import wait_for_reason
 
 from .kinds import KINDS
 from .scene import scene_of
@@ -133,18 +137,38 @@ def test_a_topic_is_dropped_while_its_rows_are_on_their_way(request_kind, tmp_pa
         dropped(scene, amid_the_rows)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/R3-X-a-partition-went-back-without-its-mark.md"
-)
-def test_a_partition_of_rows_goes_back_and_that_of_the_marks_does_not(tmp_path):
+@pytest.mark.parametrize(("partitions", "is_refilled"), [(1, False), (1, True), (3, True)])
+def test_a_partition_of_rows_goes_back_and_that_of_the_marks_does_not(partitions, is_refilled, tmp_path):
     with scene_of(KINDS["kafka"], tmp_path) as scene:
-        broker = scene.destination.server
+        broker, path, cluster = scene.destination.server, scene.destination.path, scene.cluster
+        if partitions > 1:
+            broker.grow("flags", partitions)
+        scene.destination.sink["kafka"]["key"] = ["id"]
         scene.start(1)
-        saved = shutil.copytree(partition := broker.folder / "data/flags-0", tmp_path / "saved")
-        advance(scene)
+        [run], last = scene.streams, None
+        # A new leader that has lost nothing is no reason to wait.
         broker.kill()
-        shutil.rmtree(partition)
-        saved.rename(partition)
         broker.start()
+        while last != partitions - 1:
+            saved = shutil.copytree(broker.folder / f"data/flags-{partitions - 1}", tmp_path / f"at-{scene.version}")
+            advance(scene)
+            [last] = [it.partition for it in read(broker, "flags") if it.value["_version"] == scene.version]
+        path.cut()
+        broker.kill()
+        shutil.rmtree(folder := broker.folder / f"data/flags-{last}")
+        saved.rename(folder)
+        broker.start()
+        if is_refilled:
+            producer = broker.producer()
+            for _ in range(20):
+                producer.produce("flags", json.dumps({"_run": "other", "_version": 0}), partition=last)
+            assert producer.flush(TIMEOUT_S) == 0
+        path.mend()
+        wait_for_reason(cluster, run, f"partition {last} of `flags` has lost messages")
         scene.feed()
-        scene.check(may_order=True)
+        cluster.wait_for_version(run, scene.version)
+        assert wait_for_reason(cluster, run, "has lost messages")["version"] < scene.version
+        set_mark(broker, group_of(cluster, run), "flags", scene.version - 2)
+        scene.await_delivery()
+        found = sorted(version for of, version in scene.destination.rows() if of == run)
+        assert found == list(range(1, scene.version + 1))

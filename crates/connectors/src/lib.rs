@@ -74,8 +74,8 @@ pub use source::{
         use_iceberg_catalogs,
     },
     kafka::{
-        Cutter, Cutting, GroupOffset, GroupReader, KAFKA_VARIABLES, Message, PinnedTopic, Producer, ProducerError,
-        files_of_cut, hear_of_brokers, kafka_connections, known_brokers, resume, use_kafka_clusters,
+        Cutter, Cutting, End, GroupOffset, GroupReader, KAFKA_VARIABLES, Message, PinnedTopic, Producer, ProducerError,
+        TopicEnds, files_of_cut, hear_of_brokers, kafka_connections, known_brokers, resume, use_kafka_clusters,
     },
     model::sent_model,
     table::pins::{files_stamp, list_logged, log_stamp},

@@ -2,10 +2,11 @@
 
 use std::time::UNIX_EPOCH;
 
-use baton_connectors::GroupOffset;
+use baton_connectors::{End, GroupOffset};
 use baton_protocol::{Version, delivery::Progress};
 use serde::{Deserialize, Serialize};
 
+use super::witnesses::Ends;
 use crate::sink::{Change, Committed, Doubt, Receipt, Run};
 
 /// Brokers forget an offset that is not committed again, by default after 7 days.
@@ -23,6 +24,12 @@ pub struct Mark {
     receipt: Option<Receipt>,
     /// As many of the newest as there is room for.
     pub kept: Vec<Receipt>,
+    /// For each of the run's topics, how many partitions have [witnesses](super::witnesses).
+    #[serde(default)]
+    pub partitions: Vec<usize>,
+    /// That of the partition whose offset this is.
+    #[serde(default)]
+    pub end: Option<End>,
 }
 
 /// That of the group, and the transactional id.
@@ -71,11 +78,17 @@ impl Mark {
         let before = self.receipt.as_ref().filter(|before| before.last == new.after);
         let copy = before.filter(|_| change.keeps_receipt);
         let kept = before.map_or_else(Vec::new, |_| self.kept.iter().chain(copy).cloned().collect());
-        let mut next = Self { receipt: Some(new.added_to(before)), kept, ..Self::first(change.to) };
-        while next.to_offset().metadata.len() > METADATA_BYTES {
-            next.kept.remove(0);
+        Self { receipt: Some(new.added_to(before)), kept, ..Self::first(change.to) }
+    }
+
+    /// As it is committed with these `ends` of the run's `topics`.
+    pub fn with_ends(mut self, topics: &[String], ends: &Ends) -> Self {
+        let count = |topic: &String| ends.keys().rfind(|it| it.0 == *topic).map_or(0, |(_, last)| last + 1);
+        (self.partitions, self.end) = (topics.iter().map(count).collect(), ends.get(&(topics[0].clone(), 0)).cloned());
+        while self.to_offset().metadata.len() > METADATA_BYTES {
+            self.kept.remove(0);
         }
-        next
+        self
     }
 
     pub fn committed(&self, id: &str) -> Committed {

@@ -2,11 +2,13 @@
 //!
 //! A run has one transactional id for each connection, so a new writer ends the last one's transaction and keeps it from another.
 //! Its progress is the offset of a consumer group with the same name (`marks`), which moves in the transaction of the `messages`.
+//! The `witnesses` tell whether the topics still have those.
 
 mod marks;
 mod messages;
 mod readings;
 mod session;
+mod witnesses;
 
 use std::time::Duration;
 

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     IDLE_TIME, blocking,
     marks::{self, Mark},
+    witnesses::{Witnesses, committed_ends, topics_of},
 };
 use crate::sink::{Committed, Result, RetryableFailure};
 
@@ -27,6 +28,7 @@ const ASKING_TIME: Duration = Duration::from_millis(1500);
 pub struct Readings {
     /// As destinations have it.
     connection: String,
+    pub witnesses: Arc<Witnesses>,
     /// By the run's uid.
     runs: Mutex<BTreeMap<String, Known>>,
     /// The same, each with when it was made. A deposed coordinator goes on answering, so none is kept for over [`IDLE_TIME`].
@@ -37,10 +39,13 @@ pub struct Readings {
     answered_at: Mutex<Option<Instant>>,
 }
 
+/// When a run's mark was last read, its uid, and its topics.
+type Due = (Option<Instant>, String, Arc<[String]>);
+
 struct Known {
     id: String,
-    /// The one for which it has its mark.
-    topic: String,
+    /// The first has its mark.
+    topics: Arc<[String]>,
     /// With when it was asked for.
     reading: Option<(Instant, Result<Option<Mark>, String>)>,
 }
@@ -48,7 +53,7 @@ struct Known {
 impl Readings {
     pub fn new(connection: String) -> Arc<Self> {
         let (runs, readers, loss_at, answered_at) = Default::default();
-        Arc::new(Self { connection, runs, readers, loss_at, answered_at })
+        Arc::new(Self { witnesses: Witnesses::new(&connection), connection, runs, readers, loss_at, answered_at })
     }
 
     pub fn knows(&self, uids: &[&str]) -> bool {
@@ -60,9 +65,10 @@ impl Readings {
     pub fn set_runs(&self, listed: Vec<RunStatus>) {
         let mut runs = self.runs.lock();
         let now = listed.into_iter().filter_map(|run| {
-            let topic = run.deliveries.into_iter().find(|it| it.connection == self.connection)?.table;
+            let topics = topics_of(run.deliveries.iter().filter(|it| it.connection == self.connection));
+            let topics = Some(topics).filter(|it| !it.is_empty())?.into();
             let reading = runs.remove(&run.uid).and_then(|known| known.reading);
-            Some((run.uid, Known { id: run.id, topic, reading }))
+            Some((run.uid, Known { id: run.id, topics, reading }))
         });
         *runs = now.collect();
     }
@@ -86,7 +92,7 @@ impl Readings {
 
     /// Fails unless the brokers answer.
     pub async fn try_reading(self: &Arc<Self>) -> Result<()> {
-        let any = self.runs.lock().values().next().map(|known| (None, "trial".into(), known.topic.clone()));
+        let any = self.runs.lock().values().next().map(|known| (None, "trial".into(), known.topics.clone()));
         self.read(Vec::from_iter(any), Instant::now()).await
     }
 
@@ -118,22 +124,21 @@ impl Readings {
         self.readers.lock().remove(uid);
     }
 
-    /// Each with when it was read, and its topic.
-    fn by_age(&self, uids: &[&str]) -> Vec<(Option<Instant>, String, String)> {
+    fn by_age(&self, uids: &[&str]) -> Vec<Due> {
         let runs = self.runs.lock();
         let mut all = Vec::from_iter(uids.iter().filter_map(|&uid| {
-            let Known { topic, reading, .. } = runs.get(uid)?;
-            Some((reading.as_ref().map(|(at, _)| *at), uid.to_owned(), topic.clone()))
+            let Known { topics, reading, .. } = runs.get(uid)?;
+            Some((reading.as_ref().map(|(at, _)| *at), uid.to_owned(), topics.clone()))
         }));
         all.sort();
         all
     }
 
     /// It fails only if the brokers have answered nobody `since` that moment. What they refuse of one run is that run's failure.
-    async fn read(self: &Arc<Self>, due: Vec<(Option<Instant>, String, String)>, since: Instant) -> Result<()> {
+    async fn read(self: &Arc<Self>, due: Vec<Due>, since: Instant) -> Result<()> {
         let began = Instant::now();
-        let reads = due.into_iter().map(|(_, uid, topic)| {
-            async move { if began.elapsed() < ASKING_TIME { self.read_one(uid, topic).await } else { None } }.boxed()
+        let reads = due.into_iter().map(|(_, uid, topics)| {
+            async move { if began.elapsed() < ASKING_TIME { self.read_one(uid, topics).await } else { None } }.boxed()
         });
         let failures: Vec<_> = stream::iter(Vec::from_iter(reads)).buffer_unordered(READS_AT_ONCE).collect().await;
         let failure = failures.into_iter().flatten().next();
@@ -141,17 +146,22 @@ impl Readings {
     }
 
     /// Gives the failure, if there was no answer.
-    async fn read_one(self: &Arc<Self>, uid: String, topic: String) -> Option<RetryableFailure> {
+    async fn read_one(self: &Arc<Self>, uid: String, topics: Arc<[String]>) -> Option<RetryableFailure> {
         let (kept, group) = (self.readers.lock().remove(&uid), marks::name(&uid, &self.connection));
         let (connection, asked_at) = (operators_name(&self.connection).to_owned(), Instant::now());
         let made_at = kept.as_ref().map_or(asked_at, |(made_at, _)| *made_at);
+        let witnesses = self.witnesses.clone();
         let reading = blocking(move || {
             let reader = kept.map_or_else(|| GroupReader::new(&connection, &group), |(_, reader)| Ok(reader))?;
-            reader.offset(&topic).map(|found| (reader, found.map(Mark::read)))
+            let Some(mark) = reader.offset(&topics[0])?.map(Mark::read) else { return Ok((reader, Ok(None))) };
+            let ends = committed_ends(&reader, &topics, &mark)?;
+            let now = witnesses.read(topics.iter().filter(|topic| ends.keys().any(|it| it.0 == **topic)));
+            let vouched = now.and_then(|now| witnesses.vouch((&group, &topics[0]), &ends, &now));
+            Ok((reader, vouched.map(|()| Some(mark)).map_err(|error| RetryableFailure::from(error).to_string())))
         });
         match reading.await {
             Ok((reader, mark)) => {
-                self.note(&uid, asked_at, Ok(mark));
+                self.note(&uid, asked_at, mark);
                 self.keep(uid, made_at, reader);
             }
             Err(ProducerError::Refused(cause)) => self.note(&uid, asked_at, Err(cause)),

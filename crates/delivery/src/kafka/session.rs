@@ -19,6 +19,7 @@ use super::{
     marks::{self, Mark},
     messages,
     readings::Readings,
+    witnesses::{self, Ends, Witnesses, committed_ends, topics_of},
 };
 use crate::{
     Writable,
@@ -68,9 +69,15 @@ struct Clients {
     /// The operator's name for it.
     connection: String,
     group: String,
-    topic: String,
+    /// The first has the mark.
+    topics: Vec<String>,
     /// As the brokers have last given it.
     mark: Option<Mark>,
+    witnesses: Arc<Witnesses>,
+    /// Those that go with the mark.
+    ends: Ends,
+    /// Those before the transaction's first message.
+    began_with: Ends,
     /// The version to which the transaction moves it.
     to: Version,
 }
@@ -133,14 +140,18 @@ impl Shared {
         }
         let idle = self.idle.lock().remove(&run.uid).filter(|(_, clients)| clients.version() == from);
         let mut clients = match idle {
-            Some((_, clients)) => Clients { to, ..clients },
+            Some((_, clients)) => blocking(move || Clients { to, ..clients }.vouched()).await?,
             None => {
-                let (group, topic) = (marks::name(&run.uid, &run.connection), run.sinks[0].table.clone());
+                let (group, topics) = (marks::name(&run.uid, &run.connection), topics_of(&run.sinks));
                 let (producer, asked_at) = (self.open(run, group.clone()).await?, Instant::now());
-                let connection = operators_name(&run.connection).to_owned();
+                let (connection, witnesses) =
+                    (operators_name(&run.connection).to_owned(), self.readings.witnesses.clone());
                 let reading = blocking(move || {
-                    let mark = GroupReader::settled_offset(&connection, &group, &topic)?.map(Mark::read);
-                    Ok(Clients { producer, reader: None, connection, group, topic, mark, to })
+                    let reader = GroupReader::settled(&connection, &group)?;
+                    let (mark, began_with) = (reader.offset(&topics[0])?.map(Mark::read), Ends::new());
+                    let ends = committed_ends(&reader, &topics, &mark.clone().unwrap_or_default())?;
+                    Clients { producer, reader: None, connection, group, topics, mark, witnesses, ends, began_with, to }
+                        .vouched()
                 });
                 let clients = reading.await?;
                 self.readings.note(&run.uid, asked_at, Ok(clients.mark.clone()));
@@ -193,7 +204,7 @@ impl Shared {
     }
 
     async fn finish(self: &Arc<Self>, run: &Run, clients: Clients, next: Mark) -> Result<()> {
-        let (clients, (asked_at, is_committed)) = self.work(run, clients, move |clients| clients.commit(&next)).await?;
+        let (clients, (asked_at, is_committed)) = self.work(run, clients, move |clients| clients.commit(next)).await?;
         self.readings.note(&run.uid, asked_at, Ok(clients.mark.clone()));
         if !is_committed {
             self.readings.distrust(&run.uid);
@@ -219,14 +230,33 @@ impl Clients {
         self.mark.as_ref().map(|mark| mark.version)
     }
 
+    /// Comes before each transaction. It fails if the topics have lost what the mark counts.
+    fn vouched(mut self) -> Result<Self, ProducerError> {
+        self.began_with = self.witnesses.read(&self.topics)?;
+        self.witnesses.vouch((&self.group, &self.topics[0]), &self.ends, &self.began_with).map(|()| self)
+    }
+
+    /// Moves the ends of the topics that the transaction has sent to. A leader that has come meanwhile may lack its messages.
+    fn move_ends(&mut self) -> Result<(), ProducerError> {
+        self.producer.flush()?;
+        let now = self.witnesses.read(self.topics.iter().filter(|topic| self.producer.has_sent_to(topic)))?;
+        if !now.iter().all(|(place, end)| self.began_with.get(place).is_none_or(|began| began.has_leader_of(end))) {
+            return Err(ProducerError::Other("a partition has got another leader during a transaction".into()));
+        }
+        self.ends.extend(now);
+        Ok(())
+    }
+
     /// Adds the mark to the transaction, and gives the broker that has taken it.
     fn propose(&self, next: &Mark) -> Result<i32, ProducerError> {
-        self.producer.send_offset(&self.group, &self.topic, &next.to_offset())
+        self.producer.send_offsets(&self.group, &witnesses::offsets(&self.topics, next, &self.ends))
     }
 
     /// Commits unless the mark has changed since it was read, and then reads it until it shows that. Gives when it was last asked for,
     /// and whether it is the `next`.
-    fn commit(&mut self, next: &Mark) -> Result<(Instant, bool), ProducerError> {
+    fn commit(&mut self, next: Mark) -> Result<(Instant, bool), ProducerError> {
+        self.move_ends()?;
+        let next = &next.with_ends(&self.topics, &self.ends);
         // A deposed coordinator of the group goes on giving old offsets, but takes no new one.
         let (before, taker) = (self.mark.clone(), self.propose(next)?);
         let asked_at = self.read_at(taker)?;
@@ -245,7 +275,7 @@ impl Clients {
     }
 
     fn read_at(&mut self, broker: i32) -> Result<Instant, ProducerError> {
-        let (asked_at, place) = (Instant::now(), (&*self.connection, &*self.group, &*self.topic));
+        let (asked_at, place) = (Instant::now(), (&*self.connection, &*self.group, &*self.topics[0]));
         self.mark = GroupReader::offset_at(&mut self.reader, place, broker)?.map(Mark::read);
         Ok(asked_at)
     }
@@ -277,9 +307,9 @@ impl Session for TopicSession {
         let mut clients = self.brokers.start(run, None, version).await?;
         if let Some(parent) = heir_of {
             let (group, uid) = (marks::heirs_name(parent, &run.connection), run.uid.clone());
-            let enter = move |Clients { producer, connection, topic, .. }: &mut Clients| {
-                let heirs = marks::heirs_in(GroupReader::settled_offset(connection, &group, topic)?);
-                producer.send_offset(&group, topic, &marks::heirs_with(heirs, &uid))
+            let enter = move |Clients { producer, connection, topics, .. }: &mut Clients| {
+                let heirs = marks::heirs_in(GroupReader::settled(connection, &group)?.offset(&topics[0])?);
+                producer.send_offsets(&group, &[((&topics[0], 0), marks::heirs_with(heirs, &uid))])
             };
             (clients, _) = self.brokers.work(run, clients, enter).await?;
         }
@@ -291,7 +321,7 @@ impl Session for TopicSession {
         let (connection, topic) = (operators_name(&run.connection).to_owned(), run.sinks[0].table.clone());
         let (own, heirs) = (marks::name(uid, &run.connection), marks::heirs_name(uid, &run.connection));
         let reading = blocking(move || {
-            let read = |group: &str| GroupReader::settled_offset(&connection, group, &topic);
+            let read = |group: &str| GroupReader::settled(&connection, group)?.offset(&topic);
             Ok(Legacy { version: read(&own)?.map_or(0, |it| it.offset), heirs: marks::heirs_in(read(&heirs)?) })
         });
         Ok(reading.await?)

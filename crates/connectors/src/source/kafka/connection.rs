@@ -2,7 +2,7 @@
 //!
 //! A connection may hold secrets. So no message quotes it, or what the library says of it.
 
-use std::{collections::HashMap, sync::OnceLock};
+use std::{collections::HashMap, sync::OnceLock, time::Instant};
 
 use baton_protocol::delivery::is_valid_connection;
 use baton_types::Topic;
@@ -16,6 +16,7 @@ use rdkafka::{
 
 use super::{
     canvass::Canvass,
+    detours::Detours,
     listener::Listener,
     native::{Handle, code_of},
     retries::patiently,
@@ -92,6 +93,21 @@ pub(super) enum Isolation {
     Uncommitted,
 }
 
+fn settings(connection: &str, tuning: &[(&str, &str)], isolation: Isolation) -> ClientConfig {
+    let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
+    // A fetch may take long on a slow link or under a quota, and would begin anew.
+    let timeout = [("socket.timeout.ms", &*LONGEST_SILENCE.as_millis().to_string())].map(|pair| owned(&pair));
+    let defaults = timeout.into_iter().chain(DEFAULTS.iter().chain(tuning).map(owned));
+    let mut all = ClientConfig::from_iter(defaults.chain(properties(connection)).chain(FIXED.iter().map(owned)));
+    all.set("isolation.level", if isolation == Isolation::Committed { "read_committed" } else { "read_uncommitted" });
+    all.set_log_level(RDKafkaLogLevel::Info);
+    all
+}
+
+fn handle(settings: &ClientConfig, topic: &str) -> std::result::Result<Handle, KafkaError> {
+    Handle::new(settings.create_with_context(Listener::default())?, topic)
+}
+
 pub(super) struct Client {
     pub handle: Handle,
     /// What messages call the topic.
@@ -135,23 +151,27 @@ impl Client {
             let advice = format!("an operator sets {variable} to its brokers, such as host:9092,other:9092");
             return Err(InputError::missing(&path, format!("needs the connection `{}`; {advice}", topic.connection)));
         };
-        let owned = |&(key, value): &(&str, &str)| (key.to_owned(), value.to_owned());
-        // A fetch may take long on a slow link or under a quota, and would begin anew.
-        let timeout = [("socket.timeout.ms", &*LONGEST_SILENCE.as_millis().to_string())].map(|pair| owned(&pair));
-        let defaults = timeout.into_iter().chain(DEFAULTS.iter().chain(tuning).map(owned));
-        let all = defaults.chain(properties(connection)).chain(FIXED.iter().map(owned));
-        let consumer = ClientConfig::from_iter(all)
-            .set(
-                "isolation.level",
-                if isolation == Isolation::Committed { "read_committed" } else { "read_uncommitted" },
-            )
-            .set_log_level(RDKafkaLogLevel::Info)
-            .create_with_context(Listener::default());
-        let handle = consumer
-            .and_then(|consumer| Handle::new(consumer, &topic.name))
+        let handle = handle(&settings(connection, tuning, isolation), &topic.name)
             .map_err(|error| InputError::denied(&path, bad_setting(&variable, connection, error)))?;
         let client = Self { handle, path, name: topic.name.clone(), variable, canvass: Canvass::default() };
         client.describe().map(|_| client)
+    }
+
+    /// An [inquirer](Self::inquirer) for a topic that rows are delivered to. It knows nothing of that yet.
+    pub fn of_sink(variable: &str, topic: &str) -> std::result::Result<Self, String> {
+        let connection = connection_in(variable).ok_or_else(|| format!("{variable} is not set"))?;
+        let detour = Detours::of(variable, |detours| detours.brokers(Instant::now()));
+        let tuning = [("socket.timeout.ms", "5000"), ("fetch.wait.max.ms", "1"), ("max.partition.fetch.bytes", "1024")];
+        let mut settings = settings(connection, &tuning, Isolation::Uncommitted);
+        settings.extend(detour.map(|brokers| ("bootstrap.servers".into(), brokers)));
+        let handle = handle(&settings, topic).map_err(|error| bad_setting(variable, connection, error))?;
+        Ok(Self {
+            handle,
+            path: topic.into(),
+            name: topic.into(),
+            variable: variable.into(),
+            canvass: Canvass::default(),
+        })
     }
 
     /// The topic's id, and how many partitions it has.

@@ -40,9 +40,9 @@ impl GroupReader {
         Self::with(connection, group, None)
     }
 
-    /// The offset once no transaction has another pending. Some brokers show a new one only a while after its commit has ended.
-    pub fn settled_offset(connection: &str, group: &str, topic: &str) -> Result<Option<GroupOffset>, ProducerError> {
-        Self::with(connection, group, Some(("isolation.level", "read_committed")))?.offset(topic)
+    /// It gives an offset once no transaction has another pending. Some brokers show a new one only a while after its commit has ended.
+    pub fn settled(connection: &str, group: &str) -> Result<Self, ProducerError> {
+        Self::with(connection, group, Some(("isolation.level", "read_committed")))
     }
 
     /// The offset as this `broker` has it, and no other. It fails unless that is soon named as the coordinator. The reader that is `kept`
@@ -77,14 +77,25 @@ impl GroupReader {
 
     /// What is committed for the topic's first partition. A coordinator that has been replaced gives what it last had.
     pub fn offset(&self, topic: &str) -> Result<Option<GroupOffset>, ProducerError> {
+        Ok(self.offsets(&[(topic, 0)])?.pop().flatten())
+    }
+
+    /// The same for each of these topics and partitions.
+    pub fn offsets(&self, places: &[(&str, usize)]) -> Result<Vec<Option<GroupOffset>>, ProducerError> {
+        if places.is_empty() {
+            return Ok(Vec::new());
+        }
         let began = Instant::now();
         loop {
             let mut asked = TopicPartitionList::new();
-            asked.add_partition(topic, 0);
+            places.iter().for_each(|&(topic, partition)| _ = asked.add_partition(topic, partition as i32));
             let answer = self.client.committed_offsets(asked, ATTEMPT).and_then(|found| {
-                let Some(entry) = found.find_partition(topic, 0) else { return Ok(None) };
-                let Offset::Offset(offset) = entry.error().map(|()| entry.offset())? else { return Ok(None) };
-                Ok(Some(GroupOffset { offset: offset as u64, metadata: entry.metadata().into() }))
+                let offset = |&(topic, partition): &(&str, usize)| {
+                    let Some(entry) = found.find_partition(topic, partition as i32) else { return Ok(None) };
+                    let Offset::Offset(offset) = entry.error().map(|()| entry.offset())? else { return Ok(None) };
+                    Ok(Some(GroupOffset { offset: offset as u64, metadata: entry.metadata().into() }))
+                };
+                places.iter().map(offset).collect()
             });
             // SAFETY: the client is alive.
             for _ in 0..unsafe { rd_kafka_outq_len(self.client.client().native_ptr()) } {
@@ -92,7 +103,9 @@ impl GroupReader {
             }
             let code = match answer.map_err(code_of) {
                 Ok(found) => return Ok(found),
-                Err(Code::UnknownTopicOrPartition | Code::UnknownTopicId | Code::GroupIdNotFound) => return Ok(None),
+                Err(Code::UnknownTopicOrPartition | Code::UnknownTopicId | Code::GroupIdNotFound) => {
+                    return Ok(places.iter().map(|_| None).collect());
+                }
                 Err(code) => self.client.context().notes().failure.unwrap_or(code),
             };
             let is_moving = matches!(

@@ -15,13 +15,14 @@
 //! | `gaps` | whether offsets without a committed record are those of transactions |
 //! | `cutter` | finding the end of each batch |
 //! | `reader`, `json` | a slice's records, and the rows that they make |
-//! | `producer`, `group`, `overheard` | the clients by which `baton-delivery` writes to topics |
+//! | `producer`, `group`, `ends`, `overheard` | the clients by which `baton-delivery` writes to topics |
 
 mod canvass;
 mod connection;
 mod continuity;
 mod cutter;
 mod detours;
+mod ends;
 mod gaps;
 mod group;
 mod held_back;
@@ -44,6 +45,7 @@ pub use self::{
     connection::{KAFKA_VARIABLES, kafka_connections, use_kafka_clusters},
     cutter::{Cutter, Cutting},
     detours::{hear_of_brokers, known_brokers},
+    ends::{End, TopicEnds},
     group::GroupReader,
     producer::{GroupOffset, Message, Producer, ProducerError},
     reader::files_of_cut,

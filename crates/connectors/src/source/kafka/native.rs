@@ -283,6 +283,21 @@ impl Cursor {
         }
     }
 
+    /// Goes to an offset that the partition had reached in this leader's `epoch`. If it has gone back since, `peek` fails.
+    pub fn seek(&mut self, offset: i64, epoch: i32, limit: Duration) -> Result<(), Code> {
+        let (Handle { name, consumer, .. }, asked) = (&self.client.handle, TopicPartitionList::new());
+        (self.next, self.position) = (None, offset);
+        // SAFETY: the new entry belongs to `asked`, and an error is its caller's.
+        unsafe {
+            let entry = rd_kafka_topic_partition_list_add(asked.ptr(), name.as_ptr(), self.partition);
+            (*entry).offset = offset;
+            rd_kafka_topic_partition_set_leader_epoch(entry, epoch);
+            let error = rd_kafka_seek_partitions(consumer.client().native_ptr(), asked.ptr(), limit.as_millis() as i32);
+            let error = Owned::new(error, rd_kafka_error_destroy);
+            error.map_or(Ok(()), |error| check(rd_kafka_error_code(error.0))).and(check((*entry).err))
+        }
+    }
+
     /// The next record, unless the `wait` or the partition ends first.
     pub fn peek(&mut self, wait: Duration) -> Result<Option<Record<'_>>, Code> {
         // SAFETY: a message is its taker's. It and its value stay until `next` is replaced, which the borrow forbids.

@@ -65,9 +65,15 @@ pub enum ProducerError {
     Other(String),
 }
 
+impl ProducerError {
+    pub(super) fn no_topic(topic: &str) -> Self {
+        Self::Refused(format!("the brokers have no topic `{topic}`; create it"))
+    }
+}
+
 type Result<T> = std::result::Result<T, ProducerError>;
 
-/// A group's offset in the first partition of a topic.
+/// A group's offset in one partition of a topic.
 pub struct GroupOffset {
     /// The number.
     pub offset: u64,
@@ -140,7 +146,7 @@ impl Producer {
                 Ok(()) => return Ok(()),
                 // One that is being made is unknown at first.
                 Err(Code::UnknownTopicOrPartition | Code::UnknownTopic) if began.elapsed() > PATIENCE / 10 => {
-                    return Err(ProducerError::Refused(format!("the brokers have no topic `{topic}`; create it")));
+                    return Err(ProducerError::no_topic(topic));
                 }
                 Err(code) if code == Code::TopicAuthorizationFailed || began.elapsed() > PATIENCE / 2 => {
                     return Err(self.explain(code));
@@ -169,10 +175,20 @@ impl Producer {
         messages: impl Iterator<Item = (Option<&'a [u8]>, &'a [u8])>,
     ) -> Result<()> {
         let mut messages = messages.peekable();
-        if let Some(&first) = messages.peek().filter(|_| self.firsts.iter().all(|it| it.topic != topic)) {
+        if let Some(&first) = messages.peek().filter(|_| !self.has_sent_to(topic)) {
             self.firsts.push(Message::new((topic, BY_KEY), first));
         }
         self.send_to((topic, BY_KEY), messages)
+    }
+
+    /// Whether the transaction has messages for this topic.
+    pub fn has_sent_to(&self, topic: &str) -> bool {
+        self.firsts.iter().any(|it| it.topic == topic)
+    }
+
+    /// Waits until the brokers have all messages.
+    pub fn flush(&self) -> Result<()> {
+        self.await_queue(0)
     }
 
     /// After [`ProducerError::Refused`]: a few messages that will meet the same refusal, for as long as that lasts.
@@ -236,13 +252,16 @@ impl Producer {
         }
     }
 
-    /// Adds the group's new offset to the transaction, once the brokers have all its messages. Gives the broker that has taken it.
-    pub fn send_offset(&self, group: &str, topic: &str, new: &GroupOffset) -> Result<i32> {
-        self.await_queue(0)?;
+    /// Adds the group's new offsets to the transaction, once the brokers have all its messages. Each is for a topic and a partition.
+    /// Gives the broker that has taken them.
+    pub fn send_offsets(&self, group: &str, new: &[((&str, usize), GroupOffset)]) -> Result<i32> {
+        self.flush()?;
         let (group, mut offsets) = (c_string(group), TopicPartitionList::new());
-        let mut entry = offsets.add_partition(topic, 0);
-        entry.set_metadata(&new.metadata);
-        entry.set_offset(Offset::Offset(new.offset as i64)).map_err(|error| self.failure(error))?;
+        for ((topic, partition), new) in new {
+            let mut entry = offsets.add_partition(topic, *partition as i32);
+            entry.set_metadata(&new.metadata);
+            entry.set_offset(Offset::Offset(new.offset as i64)).map_err(|error| self.failure(error))?;
+        }
         let (client, (answer, answers)) = (Arc::clone(&self.client), mpsc::channel());
         // SAFETY: the call copies its arguments, and an error is its caller's.
         let send = move || unsafe {
@@ -261,7 +280,7 @@ impl Producer {
         taker.ok_or_else(|| self.explain(Code::WaitingForCoordinator))
     }
 
-    /// Comes after [`Producer::send_offset`]. If it fails, the transaction may be committed all the same.
+    /// Comes after [`Producer::send_offsets`]. If it fails, the transaction may be committed all the same.
     pub fn commit(&mut self) -> Result<()> {
         self.client.commit_transaction(PATIENCE).map_err(|error| self.failure(error))?;
         self.is_in_transaction = false;
