@@ -106,6 +106,8 @@ way is taken, and not the rows.
 | which runs prepare the same tables (`submission/src/demand.rs`) | the queue | digest of the fingerprints, with each input's affinity in place of its contents | speed only |
 | `why` | | It keeps nothing, and reads the saved versions each time. | |
 | where a page of the list ended (`cluster/src/lists.rs`) | the process | the page's start and length | It only says where a read is cut in two. |
+| that a partition has kept an end (`connectors/src/source/kafka/ends.rs`) | one client, for 30 s | the partition, the end's offset and epoch, and the present epoch | A log loses nothing within one leader's epoch. The topic's id is compared first. |
+| that a run's last Delta commit is no stray (`delivery/src/delta/strays.rs`) | the process | the table, the run's marks, the commit's number, and its file's size, time and tag while it is listed | What a commit follows is fixed once it has landed. One that lands again in another table is another file. |
 | a run's mark at the brokers (`delivery/src/kafka/readings.rs`) | the process | the connection and the run's uid | It holds only what the brokers have said, and no commit rests on it. It serves older sessions, and the sink writer's rounds until the run's turn comes. |
 | an Iceberg table's metadata, for delivery (`delivery/src/iceberg/table.rs`) | a session, 5 s | the catalog's and the table's name | It is read again before each commit, which fails if another has come first. |
 | a Delta table's newest version, for delivery (`delivery/src/delta/log.rs`) | the process | the table's path; the size, time and ETag of its newest checkpoint and of each commit since | The log is listed again before each commit, which fails if another has come first. |

@@ -37,10 +37,8 @@ def test_a_log_that_a_drop_has_left_without_its_start_takes_no_more_rows(tmp_pat
         scene.check(may_order=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/R3-X-a-dead-writers-stray-delta-commit-hid-a-loss.md"
-)
-def test_a_dead_writers_commit_lands_in_a_table_that_is_made_anew(tmp_path):
+@pytest.mark.parametrize("goes_on", [True, False], ids=["a further version", "only a look"])
+def test_a_dead_writers_commit_lands_in_a_table_that_is_made_anew(goes_on, tmp_path):
     with scene_of(Delta, tmp_path) as scene:
         scene.start(1)
         destination = scene.destination
@@ -56,7 +54,8 @@ def test_a_dead_writers_commit_lands_in_a_table_that_is_made_anew(tmp_path):
             arrive()
             wait_for("it to land", lambda: destination.save() > made)
         scene.cluster.up()
-        scene.feed()
+        if goes_on:
+            scene.feed()
         scene.check(may_order=True)
 
 

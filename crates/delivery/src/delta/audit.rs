@@ -310,7 +310,7 @@ impl Watch {
     }
 }
 
-fn read_commit(place: &Place, version: u64) -> impl Future<Output = Result<Option<bytes::Bytes>>> + use<> {
+pub(super) fn read_commit(place: &Place, version: u64) -> impl Future<Output = Result<Option<bytes::Bytes>>> + use<> {
     let (store, file) = (place.store.clone(), place.commit(version));
     in_time(async move { unless_missing(async { store.get(&file).await?.bytes().await }.await) })
 }

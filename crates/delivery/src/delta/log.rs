@@ -26,6 +26,7 @@ use super::{
     audit::Audit,
     checkpoint::NewCheckpoint,
     place::{Place, commit_path},
+    strays::Vouched,
 };
 use crate::sink::{Result, RetryableFailure};
 
@@ -58,6 +59,7 @@ pub struct Log {
     /// Whether this worker's last transaction has been committed.
     pub has_committed: AtomicBool,
     pub audit: Audit,
+    pub(super) vouched: Vouched,
 }
 
 /// A table, as it has been read.
@@ -89,8 +91,8 @@ struct Transaction {
 
 impl Log {
     pub fn new(path: &str) -> Self {
-        let (known, is_failing, checkpointed, turn, probed, has_committed, audit) = Default::default();
-        Self { path: path.into(), known, is_failing, checkpointed, turn, probed, has_committed, audit }
+        let (known, is_failing, checkpointed, turn, probed, has_committed, audit, vouched) = Default::default();
+        Self { path: path.into(), known, is_failing, checkpointed, turn, probed, has_committed, audit, vouched }
     }
 
     /// The table as of a moment `after` this one.
@@ -113,6 +115,11 @@ impl Log {
         let outcome = async { State::read(&lake, lake.place(&self.path).await?, before).await }.await;
         self.is_failing.store(outcome.is_err(), Relaxed);
         known.insert((began_at, outcome.map(Arc::new).map_err(|failure| failure.to_string()))).1.clone()
+    }
+
+    /// After a change to the table that no session knows of.
+    pub async fn forget(&self) {
+        *self.known.lock().await = None;
     }
 
     /// Writes a checkpoint of the table, if so many commits have come since the last.
@@ -201,9 +208,9 @@ impl State {
         }))
     }
 
-    /// Its file, unless only a checkpoint is left of it.
-    pub fn newest_commit(&self) -> Option<&ObjectMeta> {
-        let file = self.place.commit(self.head.as_ref()?.version);
+    /// Its file, unless a checkpoint has taken its place.
+    pub fn commit(&self, version: u64) -> Option<&ObjectMeta> {
+        let file = self.place.commit(version);
         self.support.iter().rfind(|it| it.location == file)
     }
 }

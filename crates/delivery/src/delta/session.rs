@@ -29,7 +29,7 @@ use super::{
     now_ms,
     place::{Place, commit_path},
     staging::{Staged, Staging, require_files, require_values},
-    strays::withdraw_if_stray,
+    strays::{PREDECESSOR, Predecessor, TAKEN_BACK, withdraw_if_stray},
 };
 use crate::{
     sink::{
@@ -137,6 +137,7 @@ impl TableSession {
     async fn check(&self, run: &Run, target: &Target, from: Option<Version>) -> Result<Checked> {
         let state = self.state(run).await?;
         self.tables.lake.worker.may_write(&run.id, &run.uid, &state.place.name).await?;
+        self.log(run).vouch(&state, &marks(run)).await?;
         if let Some(damage) = self.log(run).audit.damage(&run.uid, &run.connection) {
             return Err(RetryableFailure::Other(damage.reason));
         } else if state.head.as_ref().and_then(|head| marks(run).version(head)) != from {
@@ -195,16 +196,18 @@ impl TableSession {
             let version = head.map_or(0, |head| head.version + 1);
             let mut actions = actions(run, (&target, head), (to, receipt), &staged);
             actions.extend(heir_of.map(|parent| Marks::new(parent, &run.connection).add_heir(&run.uid)));
+            let predecessor = Predecessor::new(&state, from);
+            predecessor.iter().for_each(|it| actions[0]["commitInfo"][PREDECESSOR] = json!(it));
             let lines = Bytes::from(String::from_iter(actions.iter().map(|action| format!("{action}\n"))));
             unnamed.iter().for_each(|unnamed| _ = unnamed.keep());
             if place.put_commit(version, lines).await? {
-                if withdraw_if_stray(&state, &actions, &marks(run), from).await? {
+                if let Some(predecessor) = &predecessor
+                    && withdraw_if_stray((place, version), predecessor, &actions, &marks(run)).await?
+                {
                     unnamed.iter().for_each(|unnamed| {
                         staged.iter().flat_map(|job| &job.names).for_each(|(name, _)| unnamed.add(name))
                     });
-                    return Err(RetryableFailure::Other(
-                        "the table has been dropped or replaced during a commit".into(),
-                    ));
+                    return Err(RetryableFailure::Other(TAKEN_BACK.into()));
                 }
                 self.forget();
                 log.has_committed.store(true, Relaxed);
@@ -237,17 +240,26 @@ impl Session for TableSession {
         });
         let states: BTreeMap<_, _> =
             stream::iter(Vec::from_iter(read)).buffer_unordered(REQUESTS_AT_ONCE).collect().await;
-        let committed = |(uid, run): &(String, OfRun)| {
-            let mut found = match &states[&run.path] {
+        let vouched = runs.iter().map(|(uid, run)| {
+            let state = states[&run.path].as_ref().map_err(ToString::to_string);
+            let vouching = async move {
+                let (state, marks) = (state?, Marks::new(uid, connection));
+                run.log.vouch(state, &marks).await.map(|()| state).map_err(|failure| failure.to_string())
+            };
+            vouching.boxed()
+        });
+        let vouched: Vec<_> = stream::iter(Vec::from_iter(vouched)).buffered(REQUESTS_AT_ONCE).collect().await;
+        let committed = |((uid, run), state): (&(String, OfRun), Result<&Arc<State>, String>)| {
+            let mut found = match state {
                 Ok(state) => Marks::new(uid, connection).committed(state.head.as_ref()?, &run.id, &run.path),
-                Err(failure) => Committed::unknown(failure.to_string()),
+                Err(failure) => Committed::unknown(failure),
             };
             if let Some(damage) = run.log.audit.damage(uid, connection) {
                 found.progress.version = found.progress.version.min(damage.after);
             }
             Some((uid.clone(), found))
         };
-        Ok(runs.iter().filter_map(committed).collect())
+        Ok(runs.iter().zip(vouched).filter_map(committed).collect())
     }
 
     async fn mark(&self, run: &Run, version: Version, heir_of: Option<&str>, proviso: Proviso<'_>) -> Result<()> {
