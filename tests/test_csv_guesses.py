@@ -320,14 +320,13 @@ def test_two_decimals_that_are_one_double_are_refused(cluster, tmp_path, twins):
     assert rows(cluster, *workflow(twins[0], twins[0], "1.5")) == [(2,)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a line that names none of the optional columns passes for a header")
-def test_a_later_batch_needs_a_header_also_if_every_column_is_optional(cluster, tmp_path):
-    workflow, data = stream(tmp_path, ["id,paid\nA1,5\n", "A3,70\n"], SUM, columns=PAID, optional=list(PAID))
+@pytest.mark.parametrize("lines", ["A3,70\n", "A3,70\nA4,8\n", "A3,\nA4,8\n"])
+def test_a_later_batch_needs_a_header_also_if_every_column_is_optional(cluster, tmp_path, lines):
+    workflow, data = stream(tmp_path, ["id,paid\nA1,5\n", lines], SUM, columns=PAID, optional=list(PAID))
     done = cluster.run(workflow, data, tmp_path / "out", check=False)
     assert done.returncode and "2/0.csv" in done.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="up to 17 digits with over six places pass for a written DOUBLE")
 @pytest.mark.parametrize(
     "twins", [("900000000.0000015", "900000000.0000016"), ("1700000000.1234567", "1700000000.1234568")]
 )

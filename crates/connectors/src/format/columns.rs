@@ -39,7 +39,7 @@ pub(super) fn locate(path: &str, wanted: &Wanted, found: &[&str], has_rows: bool
 
 /// For a file that has none of an input's columns, of which this is the first.
 pub(super) fn lacks_all(path: &str, first: &str) -> InputError {
-    InputError::columns(path, format!("it lacks `{first}`, and all the others too"))
+    InputError::columns(path, format!("it lacks `{first}`, and all the others too, so it may have no header"))
 }
 
 /// The first position of each name, and the names that have several.

@@ -43,11 +43,15 @@ impl Rows {
         let mut sheet = Sheet::open(file, &wanted.spec)?;
         sheet.records.skip_to(piece.start, None);
         let positions = columns::locate(&piece.file.path, &wanted, &sheet.names(), sheet.has_rows)?;
-        // What was taken for its header is a row, or it is another table's file.
-        if positions.iter().all(Option::is_none)
-            && let Some(needed) = wanted.schema.fields().iter().find(|it| !wanted.spec.is_optional(it.name()))
-        {
-            return Err(columns::lacks_all(&piece.file.path, needed.name()));
+        // What was taken for its header is a row, or it is another table's file. If each column is optional, it may also be sound.
+        let fields = wanted.schema.fields();
+        if positions.iter().all(Option::is_none) {
+            let needed = fields.iter().find(|it| !wanted.spec.is_optional(it.name()));
+            if let Some(lacking) =
+                needed.or_else(|| fields.iter().find(|it| sheet.header_may_have_cell(it.data_type())))
+            {
+                return Err(columns::lacks_all(&piece.file.path, lacking.name()));
+            }
         }
         let fields = Vec::from_iter(wanted.columns.iter().map(|&column| Some(sheet.columns[positions[column]?].1)));
         let mut columns = sheet.by_field(|_| None);

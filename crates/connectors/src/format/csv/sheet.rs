@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use baton_types::CsvOptions;
 
 use super::{
+    column::Column,
     evidence::is_value,
     notation::Notation,
     numbers::Decimals,
@@ -116,6 +118,12 @@ impl Sheet {
         let is_cell =
             |name: &String| self.notation.text(name).is_empty() || is_value(name) || Candidates::of(name).has_number();
         self.header.iter().all(is_cell) && self.header.iter().any(|name| is_value(name))
+    }
+
+    /// Whether what was taken for the header could be a row: it has a number, a date, a NULL, or another value of this type.
+    pub fn header_may_have_cell(&self, of: &DataType) -> bool {
+        let fits = |name: &String| is_value(name) || Column::new(name, of, true).push(name, &self.notation).is_some();
+        self.options.names.is_empty() && self.header.iter().any(fits)
     }
 
     fn without_header(&self) -> InputError {

@@ -49,12 +49,28 @@ impl Scales {
     }
 }
 
-/// Whether it has more digits than a `DOUBLE` is sure to keep, and is not just how one is written: in up to 17 digits, of
-/// which many are decimals.
+/// Whether it has more digits than a `DOUBLE` is sure to keep, and is not just how one is written.
 #[inline]
 fn is_long(number: &str, scale: usize) -> bool {
-    let most = if scale > 6 { 17 } else { f64::DIGITS as usize };
-    number.len() > most && number.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count() > most
+    const SURE: usize = f64::DIGITS as usize;
+    number.len() > SURE
+        && number.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count() > SURE
+        && !is_shortest(number, scale).unwrap_or(false)
+}
+
+/// Whether no other decimal with so few places is nearer to its `DOUBLE`, and none with fewer is read as that. A `DOUBLE` has one such.
+/// It gives up on what does not fit its arithmetic, in which the unit is `2^-shift` of the last place.
+fn is_shortest(number: &str, scale: usize) -> Option<bool> {
+    let mut digits = number.bytes().filter(u8::is_ascii_digit);
+    let digits = digits.try_fold(0u64, |all, digit| all.checked_mul(10)?.checked_add(u64::from(digit - b'0')))?;
+    let bits = number.parse::<f64>().ok()?.abs().to_bits();
+    let (mantissa, shift) = (bits % (1 << 52) + (1 << 52), 1075u64.checked_sub((bits >> 52) + scale as u64)?);
+    let (gap, place) = (5u128.checked_pow(scale as u32)?, 1u128.checked_shl(shift as u32)?);
+    let double = gap.checked_mul(mantissa.into())?;
+    let twice_off = |digits: u64| place.checked_mul(digits.into())?.abs_diff(double).checked_mul(2);
+    let (own, below) = (twice_off(digits)?, digits - digits % 10);
+    let is_nearest = own < place || (own == place && digits.is_multiple_of(2));
+    Some(is_nearest && twice_off(below)? > gap && twice_off(below.checked_add(10)?)? > gap)
 }
 
 /// The count of a number's decimals, unless it has an exponent.
@@ -123,4 +139,19 @@ impl Twins {
         let remedy = Remedy { otherwise, ..Remedy::declaring(subject.column, arrow::datatypes::DataType::Float64) };
         Some(subject.objection(Ground::Ambiguous, cell, &problem, remedy))
     }
+}
+
+#[test]
+fn a_double_has_one_spelling_that_is_not_long() {
+    let (mut bits, mut written) = (1u64, 0);
+    for _ in 0..20_000 {
+        bits = bits.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        let double = (bits >> 11) as f64 / 10f64.powi(2 + (bits % 19) as i32);
+        let is_short = |text: &String| !is_long(text, scale(text).unwrap());
+        written += usize::from(is_short(&double.to_string()));
+        let rounded = (1..24).map(|places| format!("{double:.places$}"));
+        let near = rounded.flat_map(|text| ('1'..='9').map(move |last| format!("{}{last}", &text[..text.len() - 1])));
+        assert!(near.filter(|text| text.parse() == Ok(double)).filter(is_short).count() <= 1, "{double}");
+    }
+    assert!(written > 19_000, "{written}");
 }
