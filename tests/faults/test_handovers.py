@@ -305,7 +305,6 @@ def test_a_follower_goes_on_after_a_quick_replacement_of_the_fleet(tmp_path, way
             follower.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped worker does not hear that the roster changes")
 def test_workers_that_were_replaced_do_not_open_a_lost_catalog_by_themselves(tmp_path):
     with small_fleet(tmp_path, 4, spares=3) as fleet:
         old = fleet.workers[:3]

@@ -40,6 +40,7 @@ impl Cluster {
         if fleet.has_retired() && self.local_store.is_empty() {
             return Ok(());
         }
+        let _ = timeout_at(deadline, self.membership.follower.local.note_stop()).await;
         let finish = async {
             self.handover.until(|it| it.is_complete).await;
             // Such a disk has nothing to lose, and the catalog may never have answered.

@@ -43,6 +43,9 @@ pub(crate) struct Head {
     pub contents: Contents,
     /// A few mirrors, so that an empty catalog can say whom it waits for.
     pub others: Vec<Member>,
+    /// Set by a stop, until the worker has caught up again. The roster may change without such a disk.
+    #[serde(default)]
+    pub has_stopped: bool,
 }
 
 /// It has its own name, so that it cannot pass for another.

@@ -156,7 +156,13 @@ impl Follower {
         listed?;
         let is_behind = control.base.as_ref().map(|base| base.position) < report.noted;
         let others = if is_behind { head.others } else { Vec::new() };
-        let published = pack(&Published { report, member: fleet.me.clone(), founders: self.founders, others });
+        let published = pack(&Published {
+            report,
+            member: fleet.me.clone(),
+            founders: self.founders,
+            others,
+            has_stopped: head.has_stopped,
+        });
         let write = Write::put(report_key(&fleet.me.name), published, catalog.new_revision());
         catalog.transact(&[(GATE.into(), look.gate)], &[write]).await.map(drop)
     }

@@ -41,6 +41,7 @@ pub(crate) struct LocalMirror {
     /// See [`Head::others`].
     others: Mutex<Vec<Member>>,
     is_unreadable: AtomicBool,
+    is_stopping: AtomicBool,
     revoked: Mutex<Option<Bytes>>,
     files: tokio::sync::Mutex<(Files, Option<Snapshot>)>,
     copying: Shared<Copying>,
@@ -65,7 +66,7 @@ struct Snapshot {
 
 impl LocalMirror {
     pub fn new(host: Host, machine: String, gate: Arc<Gate>) -> Self {
-        let (rule, others, is_unreadable, revoked, copying) = Default::default();
+        let (rule, others, is_unreadable, is_stopping, revoked, copying) = Default::default();
         Self {
             files: (Files::new(host.disk.clone()), None).into(),
             host,
@@ -74,6 +75,7 @@ impl LocalMirror {
             rule,
             others,
             is_unreadable,
+            is_stopping,
             revoked,
             copying,
         }
@@ -155,7 +157,19 @@ impl LocalMirror {
 
     fn updated(&self, head: &Head) -> Head {
         let report = Report { copy: head.report.copy.clone(), ..self.with_rule(|rule| rule.report().clone()) };
-        Head { report, others: self.others.lock().clone(), ..head.clone() }
+        Head { report, others: self.others.lock().clone(), has_stopped: self.has_stopped(head), ..head.clone() }
+    }
+
+    fn has_stopped(&self, head: &Head) -> bool {
+        self.is_stopping.load(Relaxed) || (head.has_stopped && !self.has_caught_up())
+    }
+
+    /// Comes before anything that lets others retire this worker. A disk that fails must not keep it from leaving.
+    pub async fn note_stop(self: &Arc<Self>) {
+        self.is_stopping.store(true, Relaxed);
+        if self.cluster().is_some() {
+            self.has_sound_disk().await;
+        }
     }
 
     /// Syncs its promise and its note. Gives the report, and whether the disk has taken it.
@@ -243,8 +257,8 @@ impl LocalMirror {
             .filter(|since| since.term == term)
             .max(files.head.confirmed.filter(|it| it.term == term))
             .or(files.head.confirmed);
-        let others = self.others.lock().clone();
-        files.write(Head { report, confirmed, contents, others }).await.map_err(unsynced)?;
+        let (others, has_stopped) = (self.others.lock().clone(), self.has_stopped(&files.head));
+        files.write(Head { report, confirmed, contents, others, has_stopped }).await.map_err(unsynced)?;
         (*snapshot, *self.revoked.lock()) = (None, files.head.contents.tail.get(REVOKED).cloned().flatten());
         Ok(MirrorReply::Synced(self.machine.clone()))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use baton_catalog::{Catalog, Range, Unavailable, Write};
-use baton_mirror::{Obstacle, Position, Reports, Source};
+use baton_mirror::{Control, Header, Obstacle, Position, Reports, Roster, Source};
 use baton_protocol::copies::Member;
 
 use super::{
@@ -69,13 +69,14 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
             founders = founders.or(Some(0));
         }
     }
+    // A mirror with a newer batch shows that the catalog is old.
+    let known = state.last_cut.max(state.control.base.as_ref().map(|base| base.position));
     let mut opened = state.control.open(&reports, founders.unwrap_or(usize::MAX));
     if let Err(Obstacle::Unheard(names)) = &opened {
         // A worker retires once the fleet is whole without it. Its note counts unless a mirror shows that the catalog is old.
         let retires = |it: Member| it.retires_at_size.is_some_and(|size| size <= members.len());
         let mut control = state.control.clone();
         control.forgotten.extend(names.iter().filter(|name| fleet.named(name).is_some_and(retires)).cloned());
-        let known = state.last_cut.max(control.base.as_ref().map(|base| base.position));
         if let Ok(source) = control.open(&reports, founders.unwrap_or(usize::MAX))
             && control.base.as_ref().map(|newest| newest.position) <= known
         {
@@ -83,6 +84,10 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
         }
     }
     let (mut founded, base) = (Vec::new(), state.control.base.as_ref().map(|base| base.position));
+    if opened.is_ok() && base > known {
+        let unheard = unheard_beside_leavers(&state.control, &heard);
+        opened = if unheard.is_empty() { opened } else { Err(Obstacle::Unheard(unheard)) };
+    }
     match opened {
         Err(Obstacle::Outbid) => return close(catalog, &look, &reports).await.map(|()| Attempt::Over),
         Err(Obstacle::Unheard(names)) => return Ok(Attempt::Waits(unheard_reason(fleet, names.iter()).await)),
@@ -148,6 +153,16 @@ pub(crate) async fn attempt(fleet: &Arc<Fleet>, local: &LocalMirror) -> Result<A
     swaps.commit(state).await?;
     tracing::info!(workers = members.len(), "the catalog has started, and enough of its mirrors have been heard");
     Ok(Attempt::Over)
+}
+
+/// A roster can be replaced without those that have stopped, but with all its other mirrors. So if only the first have been `heard`,
+/// it may be long gone, and the others are waited for.
+fn unheard_beside_leavers(control: &Control<String>, heard: &[Published]) -> BTreeSet<String> {
+    let report = |name: &String| heard.iter().find(|it| it.member.name == *name);
+    let would_know = |name| report(name).is_some_and(|it| it.report.noted.is_some() && !it.has_stopped);
+    let rosters = control.base.iter().flat_map(Header::rosters).filter(|roster| !roster.mirrors().any(would_know));
+    let mirrors = rosters.flat_map(Roster::mirrors);
+    mirrors.filter(|name| report(name).is_none() && !control.forgotten.contains(*name)).cloned().collect()
 }
 
 /// Of the records that a founding takes over.

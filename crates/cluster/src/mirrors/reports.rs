@@ -17,6 +17,9 @@ pub(crate) struct Published {
     pub founders: Option<usize>,
     /// See [`Head::others`](super::copy::Head::others).
     pub others: Vec<Member>,
+    /// See [`Head::has_stopped`](super::copy::Head::has_stopped).
+    #[serde(default)]
+    pub has_stopped: bool,
 }
 
 impl Stored for Published {
