@@ -56,13 +56,7 @@ def follow_advice(cluster, database):
     return sound
 
 
-FOLLOWER_WAITS = pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="journal/bugs/R3-X-a-follower-waits-for-an-overtaken-run.md"
-)
-
-
-@pytest.mark.parametrize("is_followed", [False, pytest.param(True, marks=FOLLOWER_WAITS)])
-def test_a_restored_run_that_ends_before_its_original_did_says_so(is_followed, site, tmp_path):
+def test_a_restored_run_that_ends_before_its_original_did_says_so(site, tmp_path):
     with site("a") as a:
         begin(a, tmp_path)
         a.command("backup", "--to", tmp_path / "place")
@@ -73,8 +67,7 @@ def test_a_restored_run_that_ends_before_its_original_did_says_so(is_followed, s
         take_over(b, tmp_path)
         b.command("cancel", "live")
         assert wait_for_reason(b, "live", "delivered up to version 3, and this run has ended")["version"] == 2
-        if is_followed:
-            assert baton("status", "live", "--follow", "--cluster", b.file, check=False, timeout=15).returncode == 1
+        assert baton("status", "live", "--follow", "--cluster", b.file, check=False).returncode == 1
 
 
 @pytest.mark.parametrize("differs", [False, True])

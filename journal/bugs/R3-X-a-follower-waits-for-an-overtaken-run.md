@@ -1,6 +1,6 @@
 # `status --follow` never returns for a restored run that has ended before its original did
 
-**State:** open. It came with the fix for a restored run that hid its original's deliveries.
+**State:** fixed. It came with the fix for a restored run that hid its original's deliveries.
 
 **Found by.** The fix's own review, and shown by an independent check.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The warning is the delivery's `reason`, and `Delivery::backlog` takes any reason for a doubt that will pass.
 
-**Test.** `tests/test_delivery_histories.py::test_a_restored_run_that_ends_before_its_original_did_says_so[True]`, an expected failure.
+**Fix.** The delivery says that this is its only reason (`is_overtaken`), and that is no doubt.
+
+**Test.** `tests/test_delivery_histories.py::test_a_restored_run_that_ends_before_its_original_did_says_so`.

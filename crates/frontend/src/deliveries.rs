@@ -151,6 +151,7 @@ async fn confirm(
             });
             for delivery in run.deliveries.iter_mut().filter(|delivery| delivery.connection == connection) {
                 if let Some(doubt) = progress.doubt.as_ref().or(overtaken.as_ref()) {
+                    delivery.is_overtaken = delivery.reason.is_none() && progress.doubt.is_none();
                     delivery.reason.get_or_insert_with(|| doubt.clone());
                     continue;
                 }

@@ -153,6 +153,9 @@ pub struct Delivery {
     /// How many of their rows have given way, in some columns or in all, to a later run with the same key. `None` if the database has not said.
     #[serde(default)]
     pub rows_outdated: Option<u64>,
+    /// Whether the `reason` only says that another cluster has delivered more than the run has ended with. That never passes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_overtaken: bool,
 }
 
 /// What a database has committed of a run.
@@ -248,6 +251,7 @@ impl Destination {
             rows_not_taken,
             values_adjusted,
             rows_outdated,
+            is_overtaken: false,
         }
     }
 }
@@ -271,7 +275,7 @@ impl Delivery {
         if *version < saved {
             return Some(format!("{place} has {version} of its {saved} versions{why}"));
         }
-        let is_in_doubt = saved > 0 && self.reason.is_some();
+        let is_in_doubt = saved > 0 && self.reason.is_some() && !self.is_overtaken;
         is_in_doubt.then(|| format!("{place} is not known to have its {saved} versions still{why}"))
     }
 }
