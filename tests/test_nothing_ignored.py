@@ -146,8 +146,14 @@ def test_a_local_cluster_ends_with_a_python_that_is_killed(tmp_path):
     wait_for("its nodes and folders to go", lambda: not nodes() and not any(tmp_path.iterdir()))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an ordered category of numbers is ordered as its numbers are")
-def test_an_ordered_category_of_numbers_keeps_its_order_or_is_refused():
-    frame = pd.DataFrame({"grade": pd.Categorical([1, 2, 3], categories=[3, 2, 1], ordered=True)})
-    with contextlib.suppress(baton.WorkflowError):
-        assert values(baton.sql("SELECT max(grade) FROM t", t=frame)) == [frame.grade.max()]
+def test_an_ordered_category_of_numbers_is_not_ordered_as_its_numbers_are():
+    def ask(query, categories):
+        frame = pd.DataFrame({"grade": pd.Categorical([1, 2, 3], categories, ordered=True), "id": [7, 8, 9]})
+        return values(baton.sql(query, t=frame))
+
+    for items in "max(grade)", "count_if(grade > 1)", "arg_max(id, grade)", "list(id ORDER BY grade)[1]":
+        with pytest.raises(baton.WorkflowError, match="an ordered category"):
+            ask(f"SELECT {items} FROM t", [3, 2, 1])
+    assert ask("SELECT max(grade) FROM t", [1, 2, 3]) == [3]
+    query = "SELECT count(grade) AS n FROM t WHERE grade <> 2 GROUP BY grade ORDER BY n, max(id)"
+    assert ask(query, [3, 2, 1]) == [1, 1]

@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import enum
+import json
 import numbers
 import os
 import sys
@@ -57,7 +58,23 @@ def write_table(rows: Any, file: Path) -> None:
             if pa.types.is_dictionary(field.type) and isinstance(field.type.value_type, pa.BaseExtensionType):
                 values = [chunk.dictionary_decode() for chunk in table.column(at).chunks]
                 table = table.set_column(at, field.name, pa.chunked_array(values, field.type.value_type))
+        if ranked := [
+            field.name for field, column in zip(table.schema, table.columns, strict=True) if _is_ranked(column)
+        ]:
+            table = table.replace_schema_metadata(
+                {**(table.schema.metadata or {}), "baton.own_order": json.dumps(ranked)}
+            )
         pq.write_table(table, file)
+
+
+def _is_ranked(column: pa.ChunkedArray) -> bool:
+    """Whether it is an ordered category whose values do not ascend. A file keeps only the order of texts."""
+    kind = column.type
+    if not (pa.types.is_dictionary(kind) and kind.ordered):
+        return False
+    if not (pa.types.is_primitive(kind.value_type) or pa.types.is_decimal(kind.value_type)):
+        return False
+    return not all(chunk.dictionary.sort().equals(chunk.dictionary) for chunk in column.chunks)
 
 
 def as_stream(rows: Any, what: str, before: pa.Table | None) -> bytes:

@@ -10,8 +10,17 @@ impl Expr {
     /// The columns whose texts it searches, compares or orders, if its own value is `used` so.
     pub fn text_uses(&self, used: Option<TextUse>) -> Vec<(usize, TextUse)> {
         use Operator::*;
-        let used =
-            used.filter(|_| self.data_type.is_nested() || matches!(self.data_type, DataType::Utf8 | DataType::Binary));
+        // A number can be an ordered category too, for as long as it is only passed on.
+        let used = used.filter(|_| match &self.kind {
+            ExprKind::Column(_) | ExprKind::Case(..) | ExprKind::Try(_) => true,
+            ExprKind::Cast(value) | ExprKind::TryCast(value) => value.may_hold_texts() == self.may_hold_texts(),
+            ExprKind::Function(function, _)
+                if function.name() == "nullif" || function.name().starts_with("unpacked") =>
+            {
+                true
+            }
+            _ => self.may_hold_texts(),
+        });
         let mut found = Vec::new();
         let of_operands = match &self.kind {
             ExprKind::Column(column) => return Vec::from_iter(used.map(|used| (*column, used))),
@@ -39,5 +48,9 @@ impl Expr {
         };
         found.extend(self.children().into_iter().flat_map(|operand| operand.text_uses(of_operands)));
         found
+    }
+
+    fn may_hold_texts(&self) -> bool {
+        self.data_type.is_nested() || matches!(self.data_type, DataType::Utf8 | DataType::Binary)
     }
 }

@@ -151,8 +151,13 @@ fn predicate(text: &str, scope: &[ScopeColumn], declared: &Declarations) -> Resu
     let condition = lower::expression(&condition, schema, columns)?;
     condition.check_size()?;
     for (column, used) in condition.text_uses(None) {
-        let ScopeColumn { name, first_refused, .. } = &scope[column];
+        let ScopeColumn { name, first_refused, data_type, .. } = &scope[column];
         if let Some(first) = first_refused.filter(|first| used >= *first) {
+            if data_type.is_primitive() {
+                let cause =
+                    format!("`{name}` cannot be {}, as it was a category with an order of its own", used.done());
+                return Err(SqlError::new(cause, "rank it with CASE"));
+            }
             let cause = format!("`{name}` cannot be {}, as its source would not do that by its text", used.done());
             return Err(SqlError::new(cause, first.advice(name)));
         }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use baton_connectors::Snapshot;
 use baton_plan::{AggregateCall, Expr, ExprKind, Graph, NodeId, Relation, RuleCall, WindowFunction};
 use baton_protocol::view::Diagnostic;
@@ -26,7 +26,7 @@ pub(crate) fn check(graph: &Graph, paths: &[InputPath], inputs: &[Snapshot]) -> 
     let mut uses = Uses::new(graph);
     uses.of_workflow(&Vec::from_iter(texts));
     let Some((at, unlike, used)) = uses.first_refused(inputs) else { return Ok(()) };
-    Err(vec![refusal(&paths[at], unlike, used, &uses.origin)])
+    Err(vec![refusal(&paths[at], &graph.inputs[at].schema, unlike, used, &uses.origin)])
 }
 
 /// Tells each rule call what its predicates may not do with each column.
@@ -69,8 +69,15 @@ fn source_of(graph: &Graph, inputs: &[Snapshot], make_use: impl Fn(&mut Uses, Te
     })
 }
 
-fn refusal(input: &InputPath, unlike: &UnlikeText, used: TextUse, origin: &str) -> Diagnostic {
+fn refusal(input: &InputPath, schema: &Schema, unlike: &UnlikeText, used: TextUse, origin: &str) -> Diagnostic {
     let (name, column, done) = (&input.name, &unlike.column, used.done());
+    if schema.field_with_name(column).is_ok_and(|it| *it.data_type() != DataType::Utf8) {
+        let cause = format!(
+            "input `{name}`: `{column}` was an ordered category, with an order of its own; it cannot be {done}, as in {origin}"
+        );
+        let hint = "rank it with CASE; or if its values are meant, give the frame a column that is no category".into();
+        return Diagnostic { line: input.line, column: input.column, cause, hint, mend: None };
+    }
     let why = match &unlike.database_type {
         Some(own) => format!("which does not compare as its type {own} does in PostgreSQL"),
         None => "but was written as an ordered category, with an order of its own".into(),
@@ -191,6 +198,8 @@ impl<'a> Uses<'a> {
         let orders = ["min", "max", "value_reaching", "value_below", "value_above"].contains(&call.function.name());
         if orders && call.data_type != DataType::Binary {
             self.of_all(inputs, &call.arguments, Some(Order));
+        } else if call.function.name().starts_with("arg_") {
+            self.of_expr(inputs, &call.arguments[1], Some(Order));
         } else if call.distinct {
             self.of_all(inputs, &call.arguments, Some(Equality));
         }
@@ -206,6 +215,23 @@ impl<'a> Uses<'a> {
             _ => [None; 2],
         };
         earlier.into_iter().flatten().for_each(|node| self.add(node, column, used));
+        let call = match &graph.nodes[node].relation {
+            Relation::Aggregate(_, groups) => column.checked_sub(groups.keys.len()).map(|at| &groups.calls[at]),
+            Relation::Window(input, window) => {
+                match column.checked_sub(graph.width(*input)).map(|at| &window.calls[at].function) {
+                    Some(WindowFunction::Aggregate(call)) => Some(call),
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        // A count, a sum or a statistic is a value of its own.
+        let picks = |call: &AggregateCall| {
+            ["min", "max", "gather", "arg_", "value_"].iter().any(|name| call.function.name().starts_with(name))
+        };
+        if call.is_some_and(|call| !picks(call)) {
+            return;
+        }
         graph.makers(node, column).iter().for_each(|(input, expr)| self.of_expr(&[*input], expr, Some(used)));
     }
 

@@ -19,13 +19,13 @@ use super::{
 };
 use crate::{error::Result, format::guarded, store::OpenFile};
 
-/// The columns of text that were written as ordered categories, unless their order is known to be that of their texts.
+/// The columns of text that were written as ordered categories, unless their order is known to be that of their texts. And those that are [`noted`].
 pub(super) fn with_own_order(file: &OpenFile, footer: &Footer) -> Result<Vec<String>> {
     let whole = footer.metadata.file_metadata();
     // Other writers' dictionaries have only the values that occur, as they come.
     let lists_all =
         fastparquet::has_written(whole) || whole.created_by().is_some_and(|it| it.starts_with("parquet-cpp"));
-    let (ordered, mut found) = (ordered(footer).unwrap_or_default(), Vec::new());
+    let (ordered, mut found) = (ordered(footer).unwrap_or_default(), noted(footer).unwrap_or_default());
     let group = footer.metadata.row_groups().iter().find(|group| group.num_rows() > 0);
     for chunk in group.iter().flat_map(|group| group.columns()) {
         if let [name] = chunk.column_path().parts()
@@ -40,6 +40,12 @@ pub(super) fn with_own_order(file: &OpenFile, footer: &Footer) -> Result<Vec<Str
         }
     }
     Ok(found)
+}
+
+/// A file keeps the order of no other categories. So the Python client names those that do not ascend.
+fn noted(footer: &Footer) -> Option<Vec<String>> {
+    let notes = footer.metadata.file_metadata().key_value_metadata()?;
+    serde_json::from_str(notes.iter().find(|pair| pair.key == "baton.own_order")?.value.as_deref()?).ok()
 }
 
 /// By its Arrow schema, or else by pandas' notes.
