@@ -5,7 +5,7 @@ use baton_columns::{Column, Kernels};
 
 use crate::{FloatSums, Frames, Grouping, Result};
 
-/// An aggregate function. It skips every row in which one of its arguments is NULL.
+/// An aggregate function. It skips every row in which one of its [needed](Self::needed_arguments) arguments is NULL.
 pub trait Aggregate: Sync {
     /// Its name in SQL.
     fn name(&self) -> &'static str;
@@ -27,6 +27,11 @@ pub trait Aggregate: Sync {
     /// Its other names in SQL.
     fn aliases(&self) -> &'static [&'static str] {
         &[]
+    }
+
+    /// How many of its first arguments make it skip a row by being NULL. Only a function for groups alone may say fewer than all.
+    fn needed_arguments(&self) -> usize {
+        usize::MAX
     }
 
     /// Its result for no rows, if that is not NULL.
@@ -116,7 +121,7 @@ pub enum Decomposition {
     Greatest,
 }
 
-/// The running states of one call, one for each group. It is never given a row in which an argument is NULL.
+/// The running states of one call, one for each group. It is never given a row in which a needed argument is NULL.
 ///
 /// To cross the network, the **state** of each group becomes a row of a fixed number of columns, of any types. The
 /// first is NULL for a group without rows.

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, AsArray, BinaryArray},
-    buffer::NullBuffer,
+    array::{Array, ArrayRef, AsArray, BinaryArray},
+    buffer::{NullBuffer, OffsetBuffer},
     datatypes::DataType,
 };
 use baton_columns::{Column, Kernels};
@@ -48,20 +48,27 @@ impl Aggregate for Gather {
         let items = arguments[0].to_arrow()?;
         let items = items.as_binary::<i32>();
         let sizes = frames.sums(|row| (size_of::<u32>() + items.value(row).len()) as i64);
-        check_size(sizes.iter().sum::<i64>() as usize)?;
-        let gather = |frame: std::ops::Range<u32>| {
+        let bytes = sizes.iter().sum::<i64>() as usize;
+        let (mut results, mut own) = (Joined::new(sizes.len(), bytes)?, Vec::new());
+        for frame in frames.iter() {
             let rows = frame.map(|row| row as usize).filter(|&row| frames.nulls.is_none_or(|it| it.is_valid(row)));
-            let mut own = Vec::from_iter(rows.map(|row| items.value(row)));
+            own.extend(rows.map(|row| items.value(row)));
             own.sort_unstable();
             own.dedup_by(|one, other| frames.distinct.is_some() && one == other);
-            joined(own)
-        };
-        column_of(frames.iter().map(gather).collect())
+            results.add(own.drain(..));
+        }
+        Ok(results.into_column())
     }
 }
 
 /// Each is empty until it has a row.
 struct Groups(Vec<Vec<u8>>);
+
+impl Groups {
+    fn room(&self) -> Result<Joined> {
+        Joined::new(self.0.len(), self.0.iter().map(Vec::len).sum())
+    }
+}
 
 impl Accumulator for Groups {
     fn width(&self) -> usize {
@@ -89,41 +96,71 @@ impl Accumulator for Groups {
     }
 
     fn into_state(self: Box<Self>, _: Option<NullBuffer>) -> Result<Vec<Column>> {
-        Ok(vec![column_of(self.0)?])
+        let mut states = self.room()?;
+        for group in self.0 {
+            states.bytes.extend(group);
+            states.add([]);
+        }
+        Ok(vec![states.into_column()])
     }
 
     fn state_of_rows(&self, arguments: &[Column]) -> Result<Vec<Column>> {
-        Ok(vec![column_of(arguments[0].to_arrow()?.as_binary::<i32>().iter().map(joined).collect())?])
+        let items = arguments[0].to_arrow()?;
+        let items = items.as_binary::<i32>();
+        let bytes = items.iter().flatten().map(|item| size_of::<u32>() + item.len()).sum();
+        let mut states = Joined::new(items.len(), bytes)?;
+        items.iter().for_each(|item| states.add(item));
+        Ok(vec![states.into_column()])
     }
 
     fn into_results(self: Box<Self>, _: &Signature, _: Option<Vec<i64>>, _: Option<NullBuffer>) -> Result<Column> {
-        let sorted = |group: Vec<u8>| {
-            let mut items = Vec::from_iter(gathered(&group));
-            items.sort_unstable();
-            joined(items)
-        };
-        column_of(self.0.into_iter().map(sorted).collect())
+        let (mut results, mut spans) = (self.room()?, Vec::<std::ops::Range<usize>>::new());
+        for group in self.0 {
+            let mut end = 0;
+            for item in gathered(&group) {
+                end += size_of::<u32>() + item.len();
+                spans.push(end - item.len()..end);
+            }
+            spans.sort_unstable_by_key(|span| &group[span.clone()]);
+            results.add(spans.drain(..).map(|span| &group[span]));
+        }
+        Ok(results.into_column())
     }
 }
 
 fn push(group: &mut Vec<u8>, item: &[u8]) {
+    group.reserve(size_of::<u32>() + item.len());
     group.extend((item.len() as u32).to_le_bytes());
     group.extend(item);
 }
 
-fn joined<'a>(items: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut group = Vec::new();
-    items.into_iter().for_each(|item| push(&mut group, item));
-    group
+/// A column of groups that is being written.
+struct Joined {
+    bytes: Vec<u8>,
+    offsets: Vec<i32>,
 }
 
-fn column_of(groups: Vec<Vec<u8>>) -> Result<Column> {
-    check_size(groups.iter().map(Vec::len).sum())?;
-    let groups = BinaryArray::from_iter(groups.into_iter().map(|group| (!group.is_empty()).then_some(group)));
-    Ok(Column::from_arrow(&(Arc::new(groups) as ArrayRef)))
-}
+impl Joined {
+    fn new(groups: usize, most_bytes: usize) -> Result<Self> {
+        i32::try_from(most_bytes)
+            .map_err(|_| EvalError::Halted("`array_agg` or `string_agg` gathers over 2 GiB".into()))?;
+        check_memory(most_bytes)?;
+        let mut offsets = Vec::with_capacity(groups + 1);
+        offsets.push(0);
+        Ok(Self { bytes: Vec::with_capacity(most_bytes), offsets })
+    }
 
-fn check_size(bytes: usize) -> Result<()> {
-    i32::try_from(bytes).map_err(|_| EvalError::Halted("`array_agg` or `string_agg` gathers over 2 GiB".into()))?;
-    Ok(check_memory(bytes)?)
+    /// Ends a group with these items.
+    fn add<'a>(&mut self, items: impl IntoIterator<Item = &'a [u8]>) {
+        items.into_iter().for_each(|item| push(&mut self.bytes, item));
+        self.offsets.push(self.bytes.len() as i32);
+    }
+
+    fn into_column(mut self) -> Column {
+        self.bytes.shrink_to_fit();
+        let offsets = OffsetBuffer::new(self.offsets.into());
+        let nulls = Some(NullBuffer::from_iter(offsets.lengths().map(|length| length > 0)));
+        let groups = BinaryArray::new(offsets, self.bytes.into(), nulls.filter(|it| it.null_count() > 0));
+        Column::from_arrow(&(Arc::new(groups) as ArrayRef))
+    }
 }

@@ -43,6 +43,10 @@ impl AggregateFunction {
     pub const ARG_MIN: Self = Self(&extreme::ByKey { is_max: false });
     /// `arg_max`, likewise.
     pub const ARG_MAX: Self = Self(&extreme::ByKey { is_max: true });
+    /// `arg_min` of a group, with further arguments that break its ties.
+    pub const ARG_MIN_TIED: Self = Self(&extreme::ByKeyAndTies { is_max: false });
+    /// `arg_max`, likewise.
+    pub const ARG_MAX_TIED: Self = Self(&extreme::ByKeyAndTies { is_max: true });
 
     /// One neighbour of a quantile, from a value and the share. It is for a window's frames.
     pub fn nth(neighbour: Neighbour) -> Self {

@@ -29,6 +29,7 @@ use crate::{
 pub(crate) struct Call {
     groups: usize,
     signature: Signature,
+    needed_arguments: usize,
     accumulator: Box<dyn Accumulator>,
     /// How many rows each group has seen, if the accumulator needs to know.
     counts: Option<Vec<i64>>,
@@ -62,6 +63,7 @@ impl Call {
             known: notices_repeats
                 .then(|| KeyTable::new(signature.arguments.iter().chain([&DataType::Int32]), kernels)),
             signature,
+            needed_arguments: call.function.needed_arguments(),
             accumulator,
         };
         new.resize(groups, false);
@@ -117,7 +119,7 @@ impl Call {
     /// Takes rows, after which there are `groups` groups.
     pub fn update(&mut self, grouping: &Grouping, groups: usize, arguments: &[Column]) -> Result<()> {
         check_memory(0)?;
-        let nulls = any_nulls(arguments);
+        let nulls = self.skipped(arguments);
         self.resize(groups, nulls.is_some());
         match nulls {
             None => self.update_valid(grouping, arguments),
@@ -249,7 +251,7 @@ impl Call {
     /// The state that each row would have as a group of its own.
     pub fn state_of_rows(&self, arguments: &[Column], rows: usize) -> Result<Vec<Column>> {
         check_memory(0)?;
-        let (nulls, mut arguments) = (any_nulls(arguments), arguments.to_vec());
+        let (nulls, mut arguments) = (self.skipped(arguments), arguments.to_vec());
         if let [first, _, ..] = &mut arguments[..] {
             *first = first.take(&Selection::with_nulls((0..rows as u32).collect(), nulls.clone()));
         }
@@ -266,6 +268,10 @@ impl Call {
         check_memory(0)?;
         let nulls = self.nulls();
         self.accumulator.into_results(&self.signature, self.counts, nulls)
+    }
+
+    fn skipped(&self, arguments: &[Column]) -> Option<NullBuffer> {
+        any_nulls(&arguments[..self.needed_arguments.min(arguments.len())])
     }
 
     fn nulls(&self) -> Option<NullBuffer> {

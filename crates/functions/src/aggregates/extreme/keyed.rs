@@ -26,8 +26,7 @@ impl Aggregate for ByKey {
     }
 
     fn accumulator(&self, signature: &Signature, kernels: Kernels) -> Box<dyn Accumulator> {
-        let values = extremes(&signature.arguments[0], false, kernels);
-        Box::new(Groups { is_max: self.is_max, ranks: Vec::new(), values })
+        Box::new(Groups::new(self.is_max, &signature.arguments[0], kernels))
     }
 
     fn over_frames(&self, _: &Signature, frames: &Frames, arguments: &[Column]) -> Result<Column> {
@@ -42,20 +41,30 @@ impl Aggregate for ByKey {
 }
 
 /// The better a key, the less its rank.
-fn ranks(keys: &Column, is_max: bool) -> Vec<i64> {
+pub(super) fn ranks(keys: &Column, is_max: bool) -> Vec<i64> {
     let (ordinals, flip) = (fixed_ordinals(keys, false).expect("the type has ordinals"), -i64::from(is_max));
     with_ints!(&ordinals, |ordinals| simd::map(ordinals, move |it| it.wide() ^ flip))
 }
 
 /// Each group's least rank, and the least value among the rows that have it. Its state is that value and that rank.
-struct Groups {
-    is_max: bool,
+pub(super) struct Groups {
+    pub is_max: bool,
     ranks: Vec<i64>,
     values: Box<dyn Extremes>,
 }
 
 impl Groups {
-    fn take(&mut self, grouping: &Grouping, values: &Column, ranks: &[i64]) -> Result<()> {
+    pub fn new(is_max: bool, values: &DataType, kernels: Kernels) -> Self {
+        Self { is_max, ranks: Vec::new(), values: extremes(values, false, kernels) }
+    }
+
+    /// It asks for the `values` of the rows that have their group's least rank.
+    pub fn take(
+        &mut self,
+        grouping: &Grouping,
+        ranks: &[i64],
+        values: impl FnOnce(&Selection) -> Result<Column>,
+    ) -> Result<()> {
         let (groups, least, mut rows) = (grouping.ids(), &mut self.ranks[..], Vec::new());
         for (row, (&group, &rank)) in groups.iter().zip(ranks).enumerate() {
             if rank <= least[group as usize] {
@@ -70,7 +79,7 @@ impl Groups {
             return Ok(());
         }
         let grouping = Grouping::Ids(rows.iter().map(|&row| groups[row as usize]).collect());
-        self.values.update(&grouping, &[values.take(&Selection::new(rows))])
+        self.values.update(&grouping, &[values(&Selection::new(rows))?])
     }
 }
 
@@ -90,11 +99,13 @@ impl Accumulator for Groups {
     }
 
     fn update(&mut self, grouping: &Grouping, arguments: &[Column]) -> Result<()> {
-        self.take(grouping, &arguments[0], &ranks(&arguments[1], self.is_max))
+        self.take(grouping, &ranks(&arguments[1], self.is_max), |rows| Ok(arguments[0].take(rows)))
     }
 
     fn merge(&mut self, grouping: &Grouping, state: &[Column]) -> Result<()> {
-        self.take(grouping, &state[0], &state[1].ints().expect("ranks are integers").to_buffer::<i64>())
+        self.take(grouping, &state[1].ints().expect("ranks are integers").to_buffer::<i64>(), |rows| {
+            Ok(state[0].take(rows))
+        })
     }
 
     fn into_state(self: Box<Self>, nulls: Option<NullBuffer>) -> Result<Vec<Column>> {

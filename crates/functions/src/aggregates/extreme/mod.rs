@@ -4,14 +4,15 @@ mod encoded;
 mod keyed;
 mod ordinal;
 mod text;
+mod tied;
 
 use std::ops::Range;
 
 use arrow::{buffer::NullBuffer, datatypes::DataType};
 use baton_columns::{Column, Kernels, Selection, simd};
 
-pub(super) use self::keyed::ByKey;
 use self::{encoded::EncodedExtremes, ordinal::OrdinalExtremes, text::TextExtremes};
+pub(super) use self::{keyed::ByKey, tied::ByKeyAndTies};
 use crate::{
     Accumulator, Aggregate, Decomposition, Failure, Frames, Grouping, Result, Signature, Typing, ordering::has_ordinals,
 };
