@@ -89,9 +89,25 @@ def test_a_digest_that_is_a_text_by_then_is_not_encoded_again(cluster, tmp_path)
     assert rows(cluster, *workflow("digest(s, 'sha256')"))[0][0].startswith("ba7816bf")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/R3-X-a-failed-cast-names-a-decimal.md")
 def test_a_text_that_is_no_number_names_the_type_that_it_was_cast_to(cluster):
     said = cluster.command("sql", "SELECT CAST(x AS INT) FROM (VALUES ('1'), ('abc')) t(x)", check=False).stderr
     if "Cannot cast" not in said:
         pytest.fail(said)
     assert "Int32" in said and "Decimal" not in said
+
+
+def test_a_text_is_rounded_whichever_others_share_its_batch(cluster, tmp_path):
+    texts = {"7": 7, "12.5": 13, " 3 ": 3, "1e2": 100, "0x1F": 31, "-0.4": 0, "+5": 5, None: None}
+    table = {"t.parquet": pa.table({"at": range(len(texts)), "text": list(texts)})}
+    found = rows(cluster, *write(tmp_path, table, 'SELECT "at", CAST(text AS TINYINT) AS v FROM t'))
+    assert found == list(enumerate(texts.values()))
+
+
+def test_a_quotient_by_nullif_of_a_float_keeps_its_fraction(cluster, tmp_path):
+    query = "SELECT a / nullif(b, 0.0) AS x, nullif(a, 0.0) / 2 AS y, a // nullif(b, 0.0) AS z FROM t"
+    assert rows(cluster, *write(tmp_path, {"t.csv": "a,b\n7,2\n1,0\n"}, query)) == [(3.5, 3.5, 3), (None, 0.5, None)]
+
+
+@pytest.mark.parametrize("call", ["array_to_string(['a', 'b'], NULL)", "regexp_extract('abc', '(a)', NULL)"])
+def test_a_constant_separator_or_group_is_not_null(tmp_path, call):
+    assert "is NULL" in refusal(*write(tmp_path, {"t.csv": "a\n1\n"}, f"SELECT {call} AS v FROM t"))

@@ -122,7 +122,10 @@ def test_rules_that_cannot_be_read_yet_are_listed(fix, predicate, listed):
     "reader",
     [
         *["v / 2 FROM r", "max(v) / 2 FROM r", "floor(n) / 2 FROM t", "(SELECT v FROM r) / 2"],
-        *["id / nullif(n, 0.0) FROM t", "sum(n) / nullif(count(*), 0.0) FROM t", "nullif(n, x) / 2 FROM t"],
+        *[
+            f"7 / m FROM (SELECT {it} AS m FROM t)"
+            for it in ("nullif(n, 0.0)", "nullif(count(*), 0.0)", "nullif(n, x)")
+        ],
         *["list_sum([n, id]) / 2 FROM t", "s / 2 FROM (SELECT list_aggregate([n], 'sum') AS s FROM t)"],
         *[f"n / 2 FROM (SELECT n FROM t {it} SELECT v FROM r)" for it in ("INTERSECT", "EXCEPT", "EXCEPT ALL")],
     ],

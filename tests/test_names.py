@@ -143,14 +143,31 @@ def test_as_in_duckdb(query, cluster, data):
         "SELECT Paid // 2 AS Paid, count(*) FROM 'watch.csv' GROUP BY 1 HAVING Paid < 3 AND min(Paid) = 5",
         "SELECT Paid // 2 AS Paid FROM 'watch.csv' GROUP BY Paid HAVING Paid = 5",
         "SELECT sum(paid) AS paid FROM 'claims.csv' GROUP BY abs(paid % 200) ORDER BY -ABS((paid) % 200)",
-        pytest.param(
-            "SELECT sum(paid) AS paid FROM 'claims.csv' GROUP BY coalesce(paid%200, 0) ORDER BY -ifnull(paid%200, 0)",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a synonym hides the group key"),
-        ),
+        "SELECT sum(paid) AS paid FROM 'claims.csv' GROUP BY coalesce(paid%200, 0) ORDER BY -ifnull(paid%200, 0)",
     ],
 )
 def test_an_alias_of_groups_may_have_a_columns_name(query, cluster, data):
     assert answer(cluster, query, data) == by_duckdb(query, data)
+
+
+@pytest.mark.parametrize(
+    ("key", "synonym"),
+    [
+        ("nvl(paid % 200, 0)", "coalesce(mod(paid, 200), 0)"),
+        ("ceil(paid % 200 / 1.0)", "ceiling(paid % 200 / 1.0)"),
+        ("len(repeat('a', paid % 200))", "length(repeat('a', paid % 200))"),
+        ("(paid % 200) ^ 2", "power(paid % 200, 2)"),
+    ],
+)
+def test_a_sort_key_may_repeat_a_group_key_with_a_synonym(key, synonym, cluster, data):
+    claims = "(VALUES (150), (350), (120), (30), (1999), (451), (651), (851)) t(paid)"
+    query = f"SELECT sum(paid) AS paid FROM {claims} GROUP BY {key} ORDER BY -{synonym}"
+    assert answer(cluster, query, data) == [(1999,), (500,), (120,), (1953,), (30,)]
+
+
+def test_a_synonym_that_the_planner_does_not_match_is_refused_as_in_duckdb(cluster, data):
+    query = "SELECT sum(paid) AS paid FROM 'claims.csv' GROUP BY pow(paid % 200, 2) ORDER BY -power(paid % 200, 2)"
+    assert "must be in GROUP BY" in refusal_of(cluster, query, data)
 
 
 @pytest.mark.parametrize("key", ["ceil(paid / 200.0)", "CEIL((paid) / 200.0)", "ceiling(paid / 200.0)"])

@@ -88,10 +88,19 @@ def test_items_keep_their_places(query, cluster, data):
     assert answer(cluster, query, data) == by_duckdb(query, data)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a UNION ALL drops the places in silence")
-def test_items_keep_their_places_through_a_union(cluster, data):
-    query = "SELECT list(x) FROM (SELECT unnest([3, 1, 2]) AS x UNION ALL SELECT 0)"
-    assert answer(cluster, query, data) == by_duckdb(query, data)
+@pytest.mark.parametrize(
+    "sides",
+    [
+        ["unnest([3, 1, 2])", "0"],
+        ["9", "unnest([3, 1, 2])", "0", "unnest([8, 7])"],
+        ["unnest(l) FROM (SELECT unnest([[3, 1], [2, 0]]) AS l)", "unnest([5.5, 4])"],
+        ["x + 1 FROM (SELECT unnest([3, 1]) AS x UNION ALL SELECT unnest([2, 0]))", "-1"],
+    ],
+)
+def test_items_keep_their_places_through_a_union(sides, cluster, data):
+    union = " UNION ALL ".join(f"SELECT {side}" for side in sides)
+    for query in union, f"SELECT list(y) FROM ({union}) u(y)", f"SELECT y, lag(y) OVER () FROM ({union}) u(y)":
+        assert answer(cluster, query, data) == by_duckdb(query, data), query
 
 
 def test_items_keep_their_places_through_joins_and_steps(cluster, tmp_path):
@@ -127,6 +136,25 @@ def test_calls_with_one_order_take_their_values_from_one_row(width, cluster, oth
         found = answer(cluster, query, tmp_path)
         assert set(found) <= real, query
         assert answer(other_ways["shuffling"], query, tmp_path, "--workers", 4) == found
+
+
+@pytest.mark.parametrize("groups", [1, 7, 5000])
+def test_groups_break_their_ties_as_a_window_does(groups, cluster, tmp_path):
+    """A window packs every row, and a group only those with its best key so far."""
+    pick = random.Random(groups).choice
+    kinds = {"key": [None, 1, 2], "a": [None, "x", "y" * 20], "b": [None, -0.0, 0.0, 1.5], "c": [None, [], [None], [1]]}
+    table = {name: [pick(values) for _ in range(20_000)] for name, values in kinds.items()}
+    table |= {"g": [pick(range(groups)) for _ in range(20_000)], "id": range(20_000)}
+    calls = ["arg_{0}(a, key)", "arg_{0}(b, key)", "arg_{0}(c, key) FILTER (id % 3 > 0)", "arg_{0}(id, key)"]
+    calls = [it.format(end) for end in ("min", "max") for it in calls]
+
+    def found(over, rest):
+        items = ", ".join(f"CAST({call} {over} AS VARCHAR) AS v{at}" for at, call in enumerate(calls))
+        return rows(
+            cluster, *write(tmp_path, {"t.parquet": pa.table(table)}, f"SELECT DISTINCT g, {items} FROM t {rest}")
+        )
+
+    assert found("", "GROUP BY g") == found("OVER (PARTITION BY g)", "")
 
 
 def test_a_filter_keeps_an_error_from_the_other_calls_too(cluster, data):

@@ -343,6 +343,32 @@ def test_a_fork_keeps_the_types_of_the_stored_tables(upgrade, old, table):
     assert refused.returncode == 1 and table in refused.stderr
 
 
+@from_the_last
+def test_a_run_whose_next_has_another_zone_than_its_start_goes_on_as_it_was(upgrade):
+    present, cluster = upgrade.begin(), upgrade.cluster
+    late = (
+        "SELECT 1 AS k, (TIMESTAMP '2024-01-01 21:00' + n * INTERVAL 1 DAY) AT TIME ZONE 'America/New_York' FROM today"
+    )
+    constant = "SELECT 1 AS k, CAST(NULL AS TIMESTAMPTZ) AS x"
+    in_tokyo = (
+        "SELECT 1 AS k, (TIMESTAMP '2024-01-01' + rate * INTERVAL 1 DAY) AT TIME ZONE 'Asia/Tokyo' AS x FROM rates"
+    )
+    workflow = {
+        "state": {"a": {"start": constant, "next": late}, "b": {"start": in_tokyo, "next": late}},
+        "carry": {"c": {"key": ["k"], "start": constant, "update": late}},
+        "steps": {"s": "SELECT hour(a.x) * 10000 + hour(b.x) * 100 + hour(c.x) AS h FROM a, b, c WHERE $iteration > 5"},
+        "sinks": {"out": {"from": "s"}},
+    }
+    head = LIVE[: LIVE.index("retain")].replace(", in_flight: 2", "")
+    upgrade.submit(head + "".join(f"{name}: {json.dumps(part)}\n" for name, part in workflow.items()), "zones")
+    cluster.wait_for_version("zones", 5)
+    upgrade.stop_once(present)
+    fork = upgrade.carry_on("zones")
+    upgrade.feed_up_to(7)
+    cluster.wait_for_version(fork, 7)
+    assert upgrade.rows(fork) == ["6,21102", "7,21102"]
+
+
 def test_a_finished_run_is_read_whole_and_never_computed_again(upgrade):
     present, cluster = upgrade.begin(), upgrade.cluster
     submit(cluster, upgrade.data, SMALL, "small", upgrade.data)

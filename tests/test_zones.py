@@ -85,14 +85,30 @@ def test_describe_gives_a_timestamps_zone_and_unit(cluster, data):
     ]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="`next` is cast to the zone that `start` has")
-def test_a_state_table_keeps_the_zone_of_next_or_is_refused(cluster, tmp_path):
-    table = pa.table({"local": INSTANT.cast(pa.timestamp("us", ZONES["local"]))})
-    sections = {
-        "steps": {"q": "SELECT hour(x) FROM s WHERE x IS NOT NULL", "r": "SELECT local AS x FROM t"},
-        "state": {"s": {"start": "SELECT CAST(NULL AS TIMESTAMPTZ) AS x", "next": "SELECT x FROM r"}},
-        "loop": {"iterations": 2},
-    }
-    workflow, root = queries.write(tmp_path, {"t.parquet": table}, None, **sections)
-    done = cluster.command("submit", workflow, "--data", root, check=False)
-    assert "zone" in done.stderr or queries.rows_of(cluster, done.stdout.strip()) == [(21,)]
+def looping(folder, start, then, kind="state"):
+    """The hour of the one instant that a table has in its second iteration."""
+    table = pa.table({name: INSTANT.cast(pa.timestamp("us", ZONES[name])) for name in ("local", "tokyo")})
+    own = {"start": f"SELECT 1 AS k, {start}"} | (
+        {"next": "FROM r"} if kind == "state" else {"update": "FROM r", "key": ["k"]}
+    )
+    steps = {"q": "SELECT hour(x) FROM s WHERE $iteration = 2", "r": f"SELECT 1 AS k, {then} AS x FROM t"}
+    return queries.write(folder, {"t.parquet": table}, None, steps=steps, loop={"iterations": 2}, **{kind: {"s": own}})
+
+
+@pytest.mark.parametrize("kind", ["state", "carry"])
+@pytest.mark.parametrize(
+    ("start", "then"),
+    [
+        ("CAST(NULL AS TIMESTAMPTZ) AS x", "local"),
+        ("TIMESTAMPTZ '2020-01-01 00:00Z' AS x FROM t", "local"),
+        ("local AS x FROM t", "TIMESTAMPTZ '2020-01-01 02:30Z'"),
+    ],
+)
+def test_a_constant_of_a_loops_table_takes_the_zone_of_its_other_rows(start, then, kind, cluster, tmp_path):
+    assert queries.rows(cluster, *looping(tmp_path, start, then, kind)) == [(21,)]
+
+
+@pytest.mark.parametrize("kind", ["state", "carry"])
+def test_two_zones_do_not_meet_in_a_loops_table(kind, cluster, tmp_path):
+    said = queries.refusal(*looping(tmp_path, "tokyo AS x FROM t", "local", kind))
+    assert "in America/New_York for `x`, whose zone is Asia/Tokyo" in said

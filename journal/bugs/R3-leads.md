@@ -4,6 +4,7 @@
 
 ## Delivery and upgrades
 
+- By reading: a Kafka partition that loses only the marker which ends a run's last transaction is not noticed. Its readers wait until the run commits again.
 - A frozen sink writer can still make a dropped Delta table again.
 - Kafka forgets which fork has carried a run on after `offsets.retention.minutes`. Two such forks that deliver at the same time both deliver.
 - The last look for a run's files covers 4,096 Delta commits, and no Iceberg snapshot of 0.2.0.
@@ -19,10 +20,10 @@
 ## SQL, inputs and models
 
 - A `LIMIT` or `OFFSET` that a subquery computes counts by value, so its pages do not fit those of constants. Of two fields of a struct that differ in capitals, an unquoted name means the lower-case one.
-- The comparison with DuckDB lists differences that 0.2.0's manual did not state, and that are neither mended nor refused: a NULL separator, the cosine of zeros, `from_json` of a non-object, casts of bytes, and `infinity`.
-  It compares no values for `fdiv`, `fmod`, `trunc` and `weighted_avg` of a `FLOAT`, medians of wide decimals, or `lag` with a fraction as its default. It has no operators, and 49 names that DuckDB lacks are only listed.
+- The comparison with DuckDB compares no values for `fdiv`, `fmod`, `trunc` and `weighted_avg` of a `FLOAT`, medians of wide decimals, or `lag` with a fraction as its default. It has no operators, and 49 names that DuckDB lacks are only listed.
 - `list_median` of the whole decimals -9 and -8 is -8, and in DuckDB -9. `arbitrary(DISTINCT x)` has come to be refused.
 - An error in an unselected column of an ordered subquery has come to fail a `LIMIT` after a join.
+- A CSV file without a header still passes for one that lacks all of an input's optional columns, if its first line has only words and no such column is a text. pandas' own Parquet files do not keep the order of a category of numbers, so nothing can refuse those.
 - A stream's partition folders get their type from the first batch, so `k=250.1` and a later `k=250.10` merge. Under `id,paid,,` an unquoted `1,250` is read as 1. A padded header strips leading spaces from quoted values too. A PostgreSQL array that begins at 0 is renumbered.
 - As saved files, a binary CatBoost `sum_models` gives log-odds, and LightGBM's `pred_early_stop` is not applied. `why` shows a rescaled column as a feature's value, and `taken` is true under an amendment.
 

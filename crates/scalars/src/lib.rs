@@ -20,7 +20,10 @@ mod time_formats;
 
 use datafusion_expr::ScalarUDF;
 pub use function::{EXPECTS, Scalar};
-pub use json::{JSON_OR_NULL, JSON_PARTS, TRY_JSON_PARTS, WRITTEN_JSON, has_wildcard, joined_path, type_of_structure};
+pub use json::{
+    JSON_OR_NULL, JSON_PARTS, LOOSE_JSON_PARTS, TRY_JSON_PARTS, WRITTEN_JSON, has_wildcard, joined_path,
+    type_of_structure,
+};
 pub use numbers::TIES_TO_EVEN;
 pub use texts::{HAS_ONLY_NULLS, LOWER_HEX, SIGNED_SUBSTRING, TEXT_SLICE};
 pub use time_formats::reads_an_offset;

@@ -179,6 +179,12 @@ impl Workflow {
         self
     }
 
+    /// The same, where a state or carried table `keeps` the zones of its `start`, whichever its other rows have.
+    pub fn with_kept_zones(mut self, keeps: bool) -> Self {
+        self.sections.keeps_zones = keeps;
+        self
+    }
+
     /// The same with these queries as its only sinks. Each may read what a step may. They are about one iteration, so if
     /// there are any, no `next` or `update` is evaluated. See also [`ONLY_STARTS`].
     pub fn asking(mut self, queries: &[String]) -> Self {

@@ -291,7 +291,9 @@ impl Definition {
             return Workflow::answering(&self.workflow, &self.sent_models, &self.params, question);
         }
         let workflow = Workflow::parse_with_models(&self.workflow, &self.sent_models)?.with_params(&self.params);
-        let workflow = workflow.with_kept_types(self.kept_types.schemas());
+        let workflow = workflow
+            .with_kept_types(self.kept_types.schemas())
+            .with_kept_zones(self.kept_types.keeps_zones(self.edition));
         Ok(if let Some(queries) = &self.queries { workflow.asking(queries) } else { workflow })
     }
 

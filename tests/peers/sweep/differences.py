@@ -18,8 +18,8 @@ HAS_NAN = "LIKE '%nan%'"
 IS_HUGE = "bool_or(NOT abs(#0) < 1e4 OR NOT abs(#1) < 1e4) OVER ()"
 
 READ_TOO = r"'on|off|tr| true |20240229|.*(t23|T230000|:60| \+02:00| PM)| 2024-02-29 |0[xb].*|-?\.5|\+.*'"
-# An infinity, `epoch`, a year that has not four digits, spaces in a date, and `PM`, which DuckDB takes for a zone.
-ODD_TIMES = r"'(?i)-?inf.*|epoch|(\d\d|\d{5})-\d\d-\d\d|.*BC.*|2024 02 29|.* PM'"
+# A year that has not four digits, spaces in a date, and `PM`, which DuckDB takes for a zone.
+ODD_TIMES = r"'(?i)(\d\d|\d{5})-\d\d-\d\d|.*BC.*|2024 02 29|.* PM'"
 
 DIFFERENCES = [
     # Numbers. A constant with a point is a DOUBLE, and so is what DuckDB would compute in 32 bits.
@@ -40,33 +40,21 @@ DIFFERENCES = [
     Difference(r"to_microseconds\(.*", rows="abs(#0) >= 2 ** 53"),
     Difference(r"(kurtosis\w*|skewness)\(.*", rows="bool_or(NOT abs(#0) < 1e4) OVER ()"),
     Difference(r"(median|approx_median)\((DISTINCT )?(float|double)\).*", rows="bool_or(isnan(#0)) OVER ()"),
-    Difference(
-        r"(list_)?cosine_(distance|similarity)\(.*", rows="list_dot_product(#0, #0) * list_dot_product(#1, #1) = 0"
-    ),
     # Among ties, the least value is taken.
     Difference(r"(arg_?m(in|ax)\w*|m(in|ax)_by)\(.*", rows="count(DISTINCT #1) OVER () < count(#1) OVER ()"),
     Difference(r"mode\(.*", rows="mode(#0 ORDER BY #0) OVER () <> mode(#0) OVER ()"),
-    # Texts. They follow Unicode, NaN is written as PostgreSQL writes it, and bytes that are cast are read as UTF-8.
+    # Texts. They follow Unicode, and NaN is written as PostgreSQL writes it.
     Difference(r".*'\\w\+'.*", rows="strlen(#0) > length(#0)"),
     Difference(r"(upper|ucase)\(.*", rows="#0 LIKE '%ß%'"),
     Difference(r"(TRY_)?CAST\((doubles?|float) AS VARCHAR.*", rows=f"THEIRS::VARCHAR {HAS_NAN}"),
-    Difference(r"concat\w*\(.*\b(doubles?|float|blob)\b.*", rows="THEIRS ~ '.*(nan|\\\\x).*'"),
-    Difference(
-        r"(string_agg|group_concat|listagg)\((DISTINCT )?(doubles?|float|blob)\b.*", rows="THEIRS ~ '.*(nan|\\\\x).*'"
-    ),
+    Difference(r"concat\w*\(.*\b(doubles?|float)\b.*", rows=f"THEIRS {HAS_NAN}"),
+    Difference(r"(string_agg|group_concat|listagg)\((DISTINCT )?(doubles?|float)\b.*", rows=f"THEIRS {HAS_NAN}"),
     Difference(
         r"(\w*aggr\w*\(doubles, 'string_agg'|(\w+_to_string|\w+_join|list_string_agg)\(doubles|format\(.*doubles).*",
         rows=f"THEIRS {HAS_NAN}",
     ),
-    Difference(r"concat\(blob.*", rows="true"),
-    Difference(r"json_group_object\((DISTINCT )?(blob|doubles?|float),.*", rows=r"THEIRS::VARCHAR ~ '.*(nan|\\x).*'"),
-    Difference(r"(TRY_)?CAST\(blob AS VARCHAR\)", rows="THEIRS LIKE '%\\x%'"),
-    Difference(
-        r"(TRY_)?CAST\(.* AS BLOB\)", rows="strlen(#0::VARCHAR) > length(#0::VARCHAR) OR contains(#0::VARCHAR, '\\')"
-    ),
-    # A NULL separator or group gives NULL, and a negative length is none.
-    Difference(r"(\w+_to_string|\w+_join)\(.*", rows="#1 IS NULL"),
-    Difference(r"regexp_extract\(.*, null\)", rows="true"),
+    Difference(r"json_group_object\((DISTINCT )?(doubles?|float),.*", rows=f"THEIRS::VARCHAR {HAS_NAN}"),
+    # A negative length is none.
     Difference(r"overlay\(.*,.*,.*,.*\)", rows="#3 < 0"),
     # Time. Intervals compare by length, a series of dates has dates, there is no session's zone,
     # and an instant's days are counted as a timestamp's.
@@ -91,11 +79,10 @@ DIFFERENCES = [
     Difference(
         r"(TRY_)?CAST\((\w+spelling|json) AS (.*\]|STRUCT.*)\)", rows="#0 !~ '\\[[\\d, ]*\\d\\]|\\[\\]|\\[\"[^,]*\"\\]'"
     ),
-    # JSON. A cast leaves out the spaces, only the standard's forms are valid, and what is no object gives no struct.
+    # JSON. A cast leaves out the spaces, and only the standard's forms are valid.
     Difference(
         r"(TRY_)?CAST\((\w+spelling|json|text|wide|whole) AS JSON\)",
         rows="THEIRS::VARCHAR <> json(THEIRS)::VARCHAR OR THEIRS::VARCHAR ~ '(?i)-?(nan|inf.*)|.*,[]}]'",
     ),
     Difference(r"TRY_CAST\((wide|doubles?|float) AS JSON\)", rows="true"),
-    Difference(r"(from_json|json_transform)\(json, '\{.*", rows="#0 NOT LIKE '{%'"),
 ]

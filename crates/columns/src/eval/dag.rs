@@ -12,7 +12,10 @@ use datafusion_expr::Operator;
 use hashbrown::HashMap;
 
 use super::{RuleSite, effort::Effort};
-use crate::{column::Question, plain::Function};
+use crate::{
+    column::Question,
+    plain::{Function, rounded_text},
+};
 
 pub(crate) type NodeId = usize;
 
@@ -154,7 +157,8 @@ impl DagBuilder {
         if let ExprKind::Likely(condition, _) = &expression.kind {
             return self.node(condition);
         }
-        let arguments: Vec<NodeId> = expression.children().into_iter().map(|child| self.node(child)).collect();
+        let children = rounded_text(expression).map_or_else(|| expression.children(), |text| vec![text]);
+        let arguments: Vec<NodeId> = children.into_iter().map(|child| self.node(child)).collect();
         let is_literal = arguments.iter().map(|&argument| self.nodes[argument].is_constant).collect();
         let form = Form { step: step(expression), arguments, is_literal, data_type: expression.data_type.clone() };
         if let Some(&known) = self.known.get(&form) {
@@ -189,6 +193,7 @@ fn step(expression: &Expr) -> Step {
         ExprKind::Not(_) => Step::Apply(Function::Not),
         ExprKind::Negate(_) => Step::Apply(Function::Negate),
         ExprKind::IsNull(_) => Step::Apply(Function::IsNull),
+        ExprKind::Cast(_) if rounded_text(expression).is_some() => Step::Apply(Function::RoundText),
         ExprKind::Cast(_) => Step::Apply(Function::Cast),
         ExprKind::TryCast(_) => Step::Apply(Function::TryCast),
         ExprKind::Case(..) => Step::Case,

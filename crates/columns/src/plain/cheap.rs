@@ -48,9 +48,12 @@ impl Call<'_> {
         match self.function {
             _ if let Some(steps) = self.search_steps(arguments) => steps <= MOST_PATTERN_STEPS,
             Function::Binary(operator) => !PATTERN_OPERATORS.contains(operator),
-            Function::Not | Function::Negate | Function::IsNull | Function::InList(_) | Function::RangeBucket(_) => {
-                true
-            }
+            Function::RoundText
+            | Function::Not
+            | Function::Negate
+            | Function::IsNull
+            | Function::InList(_)
+            | Function::RangeBucket(_) => true,
             Function::Cast | Function::TryCast => match (arguments[0].data_type(), self.data_type) {
                 (DataType::List(from), DataType::List(to)) => is_simple(from.data_type()) && is_simple(to.data_type()),
                 (from, to) => is_simple(from) && is_simple(to),

@@ -14,6 +14,8 @@ pub(crate) enum Function {
     IsNull,
     Cast,
     TryCast,
+    /// Both casts of a [text that is rounded](super::rounded_text).
+    RoundText,
     InList(Arc<[ScalarValue]>),
     RangeBucket(baton_expr::RangeBuckets),
     Scalar(Arc<ScalarUDF>),

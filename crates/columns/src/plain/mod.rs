@@ -16,6 +16,7 @@ mod math;
 mod overflow;
 mod regexes;
 mod sandboxed;
+mod texts;
 mod times;
 mod zones;
 
@@ -41,6 +42,7 @@ use datafusion_expr::{ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF};
 use datafusion_physical_expr::{PhysicalExpr, expressions as physical};
 pub(crate) use function::Function;
 pub use sandboxed::{FUNCTION_TASK, use_sandboxes};
+pub(crate) use texts::rounded_text;
 
 use self::sandboxed::Errors;
 use crate::{Batch, Column, column::conform};
@@ -103,6 +105,9 @@ impl Call<'_> {
         let is_try = matches!(self.function, Function::TryCast);
         let makes_a_date = is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32);
         if makes_a_date && arguments[0].data_type() == DataType::Utf8 {
+            if let Some(times) = self.read_named_times(&arguments[0].to_array(rows)?)? {
+                return Ok(times.into());
+            }
             let keeps_zone = matches!(self.data_type, DataType::Timestamp(_, Some(_)));
             arguments[0] = baton_types::iso_texts(&arguments[0].to_array(rows)?, keeps_zone).into();
         }
@@ -188,6 +193,7 @@ impl Call<'_> {
                 compute::cast_with_options(&times::without_numbers(&array()?, is_try)?, self.data_type, &options)?
             }
             Function::Cast => return Ok(arguments[0].cast_to(self.data_type, None)?),
+            Function::RoundText => self.round_texts(&array()?)?,
             Function::TryCast => compute::cast(&array()?, self.data_type)?,
             Function::Not => Arc::new(compute::not(conform(array()?, &DataType::Boolean)?.as_boolean())?),
             Function::Negate if self.data_type.is_null() => array()?,

@@ -139,7 +139,8 @@ impl Worker {
         };
         let fit = |old: &Shape, child: &Offspring| old.check_fit(&child.graph, fork.version).map_err(Refusal::Invalid);
         if parent.record.is_of_other_edition() {
-            let descent = descent(&fork.refresh, parent.submission.definition.kept_types.clone());
+            let definition = &parent.submission.definition;
+            let descent = descent(&fork.refresh, definition.kept_types.carried_from(definition.edition));
             let child = self.conceive_mended(parent, (request, fork.workflow.is_none()), descent).await?;
             fit(&parent.shape, &child)?;
             self.check_inputs(parent, &child).await?;

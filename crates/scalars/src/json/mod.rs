@@ -10,7 +10,7 @@ use arrow::{
     datatypes::{DataType, Int64Type},
 };
 use datafusion_common::Result;
-pub use parts::{JSON_PARTS, TRY_JSON_PARTS, type_of_structure};
+pub use parts::{JSON_PARTS, LOOSE_JSON_PARTS, TRY_JSON_PARTS, type_of_structure};
 pub use path::{has_wildcard, joined_path};
 use serde::de::IgnoredAny;
 
@@ -42,8 +42,9 @@ pub(crate) const FUNCTIONS: &[Scalar] = &[
     Scalar::new("json_array_length", PATH, |_| DataType::Int64, array_length).optional(1).cheap(),
     Scalar::new("json_keys", PATH, list_of_texts, keys).optional(1).cheap(),
     Scalar::new("json_valid", &[Text], |_| DataType::Boolean, valid).cheap(),
-    Scalar::new(JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, true)),
-    Scalar::new(TRY_JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, false)),
+    Scalar::new(JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, parts::Misfit::Fails)),
+    Scalar::new(TRY_JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, parts::Misfit::IsNull)),
+    Scalar::new(LOOSE_JSON_PARTS, &[Text, Any], parts::with_texts, |it| parts::parts(it, parts::Misfit::HasNoFields)),
     Scalar::new(WRITTEN_JSON, &[Text], text, as_written).cheap(),
     Scalar::new(JSON_OR_NULL, &[Any], text, json_or_null),
     Scalar::new("to_json", &[Any], text, write::to_json),

@@ -17,6 +17,16 @@ use crate::arguments::{Arguments, shown};
 pub const JSON_PARTS: &str = "parts of json";
 /// The same, with NULL for such a part.
 pub const TRY_JSON_PARTS: &str = "fitting parts of json";
+/// The same, but what is no object gives a struct of NULLs. That is for JSON, and the last for a text.
+pub const LOOSE_JSON_PARTS: &str = "loose parts of json";
+
+/// What becomes of a part of another kind.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Misfit {
+    Fails,
+    IsNull,
+    HasNoFields,
+}
 
 const MOST_DEPTH: usize = 32;
 
@@ -45,16 +55,16 @@ pub(super) fn with_texts(arguments: &[DataType]) -> DataType {
     texts
 }
 
-pub(super) fn parts(arguments: &Arguments, is_strict: bool) -> Result<ArrayRef> {
+pub(super) fn parts(arguments: &Arguments, on_misfit: Misfit) -> Result<ArrayRef> {
     let check = |document: &'_ str| match serde_json::from_str::<IgnoredAny>(document) {
-        Err(cause) if is_strict => Err(arguments.error(malformed(document, cause))),
+        Err(cause) if on_misfit == Misfit::Fails => Err(arguments.error(malformed(document, cause))),
         checked => Ok(checked.is_ok()),
     };
     let (texts, mut documents) = (arguments[0].texts(), Vec::with_capacity(arguments.rows));
     for document in (0..arguments.rows).map(texts) {
         documents.push(if document.map_or(Ok(false), check)? { document.map(str::trim) } else { None });
     }
-    read(documents, (arguments[1].array.data_type(), &arguments.result), is_strict)
+    read(documents, (arguments[1].array.data_type(), &arguments.result), on_misfit)
         .map_err(|cause| arguments.error(cause))
 }
 
@@ -62,13 +72,15 @@ pub(super) fn parts(arguments: &Arguments, is_strict: bool) -> Result<ArrayRef> 
 fn read(
     mut values: Vec<Option<&str>>,
     (wanted, result): (&DataType, &DataType),
-    is_strict: bool,
+    on_misfit: Misfit,
 ) -> Result<ArrayRef, String> {
     let (opening, kind) = if wanted.is_list() { ('[', "an array") } else { ('{', "an object") };
     for value in &mut values {
         let misfit = value.take_if(|it| *it == "null" || wanted.is_nested() && !it.starts_with(opening));
-        if let Some(misfit) = misfit.filter(|it| is_strict && *it != "null") {
-            return Err(format!("expected {kind}, and found {}", shown(misfit)));
+        match (misfit.filter(|it| *it != "null"), on_misfit) {
+            (Some(misfit), Misfit::Fails) => return Err(format!("expected {kind}, and found {}", shown(misfit))),
+            (Some(_), Misfit::HasNoFields) if !wanted.is_list() => *value = Some("{}"),
+            _ => {}
         }
     }
     let nulls = || Some(NullBuffer::from_iter(values.iter().map(Option::is_some)));
@@ -81,7 +93,7 @@ fn read(
                 children(value.unwrap_or_default(), |_, item| items.push(Some(item))).map_err(text)?;
                 lengths.push(items.len() - before);
             }
-            let items = read(items, (item.data_type(), field.data_type()), is_strict)?;
+            let items = read(items, (item.data_type(), field.data_type()), on_misfit)?;
             Arc::new(ListArray::new(field.clone(), OffsetBuffer::from_lengths(lengths), items, nulls()))
         }
         (DataType::Struct(own), DataType::Struct(fields)) if !fields.is_empty() => {
@@ -93,7 +105,7 @@ fn read(
                 children(value.unwrap_or_default(), keep).map_err(text)?;
             }
             let types = own.iter().zip(fields).map(|(own, field)| (own.data_type(), field.data_type()));
-            let columns = columns.into_iter().zip(types).map(|(values, types)| read(values, types, is_strict));
+            let columns = columns.into_iter().zip(types).map(|(values, types)| read(values, types, on_misfit));
             Arc::new(StructArray::new(fields.clone(), columns.collect::<Result<_, _>>()?, nulls()))
         }
         _ if wanted.is_nested() => return Err("makes only lists and structs".into()),

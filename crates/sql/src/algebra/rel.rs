@@ -148,6 +148,26 @@ impl Rel {
         }
     }
 
+    /// Whether its form shows that `value` is made of constants. `has_them` says so of a node's column.
+    pub fn gives_constants(&self, value: &Expr, has_them: &dyn Fn(NodeId, usize) -> bool) -> bool {
+        let position = |columns: &[Column], id| columns.iter().position(|it| it.id == id);
+        BTreeSet::from_iter(columns_of(value)).into_iter().all(|id| match &self.op {
+            Op::Values(..) => true,
+            Op::Node(node, own) => position(own, id).is_some_and(|at| has_them(*node, at)),
+            Op::Extend(input, made) | Op::Aggregate(input, made, _)
+                if let Some((_, value)) = made.iter().find(|it| it.0.id == id) =>
+            {
+                input.gives_constants(value, has_them)
+            }
+            Op::Union(inputs, own) => position(own, id)
+                .is_some_and(|at| inputs.iter().all(|(input, values)| input.gives_constants(&values[at], has_them))),
+            op => op
+                .inputs()
+                .iter()
+                .any(|input| input.column(id).is_some_and(|it| input.gives_constants(&it.expr(), has_them))),
+        })
+    }
+
     pub fn extend(self, computed: Vec<(Column, Expr)>) -> Self {
         if computed.is_empty() { self } else { Self::new(Op::Extend(self, computed)) }
     }

@@ -117,7 +117,10 @@ impl Compiler<'_> {
         let origin = role.origin(&definition.name.value);
         let query = self.parse(sql, &origin)?;
         let (lowered, schema) = (self.lower(query, role, sql, &origin)?, schema?);
+        let table = self.table(position).filter(|_| role != Role::Delete);
+        let shared = table.map_or(Ok(()), |table| self.share_zones(position, &table, &lowered));
         let values = tables::conform(lowered.values, schema, role)
+            .and_then(|values| shared.map(|()| values))
             .map_err(|sql_error| self.report(sql, &origin, [sql_error]))
             .ok()?;
         let first = self.nodes.len();

@@ -14,6 +14,7 @@ mod saved_rules;
 mod slashes;
 mod start_params;
 mod tables;
+mod zones;
 
 use std::{collections::HashMap, rc::Rc, sync::Arc};
 
@@ -58,8 +59,16 @@ fn compile_to<T>(
     progress: &dyn Fn(&Location),
     result: fn(&Compiler, Graph) -> T,
 ) -> Result<T, Vec<Diagnostic>> {
-    let mut compiler = Compiler::new(sections, facts, progress);
-    let graph = compiler.graph().inspect(|graph| compiler.check_size(graph));
+    let mut taken = zones::Taken::new();
+    let (mut compiler, graph) = loop {
+        let mut compiler = Compiler { zones: taken.clone(), ..Compiler::new(sections, facts, progress) };
+        let graph = compiler.graph();
+        if compiler.zones == taken {
+            break (compiler, graph);
+        }
+        taken = compiler.zones;
+    };
+    let graph = graph.inspect(|graph| compiler.check_size(graph));
     let nodes = std::mem::take(&mut compiler.nodes);
     let nodes = graph.as_ref().map_or(&nodes, |graph| &graph.nodes);
     compiler.refuse_slashes(nodes, graph.as_ref());
@@ -95,6 +104,7 @@ struct Compiler<'a> {
     nodes: Vec<Node>,
     /// Each `/` of two integers, with the origin of its query.
     slashes: Vec<(Slash, String)>,
+    zones: zones::Taken,
     diagnostics: Vec<Diagnostic>,
 }
 
@@ -111,6 +121,8 @@ struct Table {
     schema: SchemaRef,
     /// The names of its columns as they were written, which may repeat.
     names: Vec<String>,
+    /// For each column of a step or a `start`, whether it has only constant instants.
+    constants: Vec<bool>,
 }
 
 /// A query that is ready to be written into the graph.
@@ -140,6 +152,7 @@ impl<'a> Compiler<'a> {
             waiting: vec![],
             nodes: vec![],
             slashes: vec![],
+            zones: zones::Taken::new(),
             diagnostics: sections.diagnostics.clone(),
         };
         for (position, sql_error) in sql_errors {
@@ -253,7 +266,7 @@ impl<'a> Compiler<'a> {
         }
         self.sources.insert(self.nodes[node].origin.to_string(), path.clone());
         let schema = tables::schema(distinct_names(&names).iter().zip(types()));
-        Some(Table { node, newest: node, start: node, ordered: None, schema, names })
+        Some(Table { node, newest: node, start: node, ordered: None, schema, names, constants: vec![] })
     }
 
     /// A step, or a table with a `start`.
@@ -268,6 +281,8 @@ impl<'a> Compiler<'a> {
         if let Some(kept) = self.sections.kept_types.get(&*table.name.value) {
             tables::keep_types(&mut values, kept);
         }
+        let constants = Vec::from_iter(values.iter().map(|value| self.has_constant_instants(&rel, value)));
+        self.give_zones(position, &mut values, &constants);
 
         let distinct = distinct_names(&names);
         let types: Vec<DataType> = values.iter().map(|value| value.data_type.clone()).collect();
@@ -294,15 +309,16 @@ impl<'a> Compiler<'a> {
                     ordered,
                     schema,
                     names,
+                    constants,
                 }
             }
             Kind::Carried => {
                 let node = self.leaf(Relation::Carried(ordinal), position, &schema);
-                Table { node, newest: node, start, ordered, schema, names }
+                Table { node, newest: node, start, ordered, schema, names, constants }
             }
             _ => {
                 let schema = tables::schema(distinct.iter().zip(types));
-                Table { node: start, newest: start, start, ordered, schema, names }
+                Table { node: start, newest: start, start, ordered, schema, names, constants }
             }
         })
     }

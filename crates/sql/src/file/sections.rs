@@ -48,6 +48,8 @@ pub struct Sections {
     pub until: Option<Text>,
     /// See [`crate::Workflow::with_kept_types`]. The file does not say so.
     pub kept_types: BTreeMap<String, SchemaRef>,
+    /// See [`crate::Workflow::with_kept_zones`].
+    pub keeps_zones: bool,
     /// Everything that SQL can name, each kind in the order of the file.
     pub tables: Vec<Definition>,
     /// The inputs among those that have a `source`.

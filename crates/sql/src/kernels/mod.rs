@@ -2,6 +2,7 @@
 //!
 //! They run in the worker's own process, so each makes one pass over its arguments.
 
+mod bytes;
 mod decimals;
 mod formats;
 mod lambdas;
@@ -18,11 +19,12 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, AsArray},
-    datatypes::{DataType, Int64Type},
+    array::{Array, ArrayRef, AsArray, Float64Array},
+    datatypes::{DataType, Float64Type, Int64Type},
 };
 use baton_plan::{Expr, ExprKind};
 use baton_types::{Style, formatter};
+pub use bytes::{escaping, needs_escapes};
 use datafusion_common::{Result, ScalarValue, exec_err};
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 pub use decimals::{distances, whole_quotients};
@@ -102,6 +104,19 @@ pub fn uncut(column: &str, data_type: &DataType) -> Kernel {
             Some(row) => exec_err!("{} {complaint}", formatter(&arguments[0], Style::Iso)?.value(row)),
             None => Ok(arguments[0].clone()),
         }
+    })
+}
+
+/// Takes the cosines of some lists, and then those. DataFusion's is NULL for a list of zeros, which DuckDB divides by.
+pub fn nan_for_zeros() -> Kernel {
+    Kernel::new("nan_for_zeros", Some(DataType::Float64), |arguments| {
+        let has_numbers = |lists: &ArrayRef, row| {
+            let items = lists.as_list_opt::<i32>().filter(|it| it.is_valid(row)).map(|it| it.value(row));
+            items.is_some_and(|items| !items.is_empty() && items.null_count() == 0)
+        };
+        let cosines = arguments[0].as_primitive::<Float64Type>().iter().enumerate();
+        let of_zeros = |row| arguments[1..].iter().all(|lists| has_numbers(lists, row)).then_some(f64::NAN);
+        Ok(Arc::new(Float64Array::from_iter(cosines.map(|(row, cosine)| cosine.or_else(|| of_zeros(row))))))
     })
 }
 

@@ -70,6 +70,7 @@ impl Lowering<'_> {
                     params.distinct,
                     params.filter.as_deref(),
                     &order,
+                    false,
                 )?)
             } else {
                 let (filter, data_type) = (params.filter.as_deref(), field.data_type());

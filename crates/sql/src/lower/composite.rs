@@ -11,7 +11,7 @@ use datafusion_expr::{self as df, Operator, WindowFrame};
 use super::{Result, Site, interval::comparable, refuse_as_key};
 use crate::{
     algebra::{Column, Op, Rel, expr::*},
-    kernels::{Packing, distances, interpolate, values_before},
+    kernels::{Packing, distances, escaping, interpolate, values_before},
     query::{Composite, DESCENDING, NULLS_FIRST, between, scalar_function},
     sql_error::SqlError,
 };
@@ -174,6 +174,7 @@ impl Site<'_, '_> {
         is_distinct: bool,
         filter: Option<&df::Expr>,
         implied_order: &[SortKey],
+        is_of_window: bool,
     ) -> Result<Recipe> {
         let (name, arguments) = (composite.names()[0], self.exprs(arguments)?);
         self.refuse_outer_aggregate(name, &arguments)?;
@@ -214,17 +215,25 @@ impl Site<'_, '_> {
         }
         if is_extreme {
             let by = ascending(comparable(stored(own[1].clone())));
-            if keys.is_empty() && has_ordinals(&by.value.data_type) {
-                let is_max = composite == Composite::ArgMax;
-                let function = if is_max { AggregateFunction::ARG_MAX } else { AggregateFunction::ARG_MIN };
+            let is_tie = |key: &SortKey| !is_of_window && !key.descending && !key.nulls_first;
+            if keys.iter().all(is_tie) && has_ordinals(&by.value.data_type) {
+                let function = match (composite == Composite::ArgMax, keys.is_empty()) {
+                    (true, true) => AggregateFunction::ARG_MAX,
+                    (false, true) => AggregateFunction::ARG_MIN,
+                    (true, false) => AggregateFunction::ARG_MAX_TIED,
+                    (false, false) => AggregateFunction::ARG_MIN_TIED,
+                };
                 let (result, mut call) =
                     (Column::new(name, value.data_type.clone()), aggregate(function, Some(filtered(value))));
-                call.arguments.push(filtered(by.value));
+                call.arguments.extend([by].into_iter().chain(keys).map(|key| filtered(key.value)));
                 return Ok(Recipe::Single(call, result.clone(), result.expr()));
             }
             let descending = composite == Composite::ArgMax;
             keys.insert(0, SortKey { descending, nulls_first: descending, ..by });
         } else if composite == Composite::Text {
+            if value.data_type == DataType::Binary {
+                value = escaping(&DataType::Utf8, false).apply(vec![value]);
+            }
             value = cast(value, &DataType::Utf8);
         }
         let mut keys = Vec::from_iter(keys.into_iter().flat_map(with_greatest_inner_nulls));

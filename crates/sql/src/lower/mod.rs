@@ -21,6 +21,7 @@ mod set_operation;
 mod subquery;
 mod ties;
 mod trial;
+mod union;
 mod window;
 
 pub use interval::refuse_as_key;

@@ -141,10 +141,19 @@ impl Order {
         Self { is_of_one_row: self.is_of_one_row, ..order }
     }
 
-    /// After a `UNION ALL` of tables with these orders.
-    pub fn appended(orders: &[Self]) -> Self {
-        let is_lost = orders.iter().any(|it| !it.is_of_one_row && (it.is_lost || !it.keys.is_empty()));
-        Self { is_lost, ..Self::default() }
+    /// For each `unnest`, the column that has an item's place in its list.
+    pub fn places(&self) -> &[Expr] {
+        &self.places
+    }
+
+    /// After a `UNION ALL` has made its `columns` of `sides` with these orders and values. The `numbers` are a row's side and places.
+    pub fn appended(sides: &[(Self, Vec<Expr>)], columns: &[Column], numbers: &[Column]) -> Self {
+        let is_lost = sides.iter().any(|(it, _)| !it.is_of_one_row && (it.is_lost || !it.keys.is_empty()));
+        let is_source =
+            |at: &usize| sides.iter().all(|(it, values)| it.places.is_empty() || it.is_of_sources(&values[*at]));
+        let sources =
+            (0..columns.len()).filter(|_| !numbers.is_empty()).filter(is_source).map(|at| columns[at].id).collect();
+        Self { is_lost, sources, places: numbers.iter().map(Column::expr).collect(), ..Self::default() }
     }
 
     /// After a join with a table in the `other` order. This side `leads` if the other is looked up for each of its rows,

@@ -117,25 +117,6 @@ impl Lowering<'_> {
         Ok(Lowered::table(rel.clone(), values.schema.clone(), rel.columns.clone()))
     }
 
-    fn union(&mut self, union: &df::Union, columns: Vec<Column>) -> Result<Lowered> {
-        let (mut inputs, mut orders) = (vec![], vec![]);
-        for input in &union.inputs {
-            let input = self.relation(input)?;
-            orders.push(input.order());
-            let Lowered { rel, scope, .. } = input;
-            let values = scope.values().into_iter().zip(&columns).map(|(value, column)| cast(value, &column.data_type));
-            let values: Vec<_> = values.collect();
-            match &rel.op {
-                Op::Union(nested, own) if own.iter().map(Column::expr).eq(values.iter().cloned()) => {
-                    inputs.extend(nested.iter().cloned());
-                }
-                _ => inputs.push((rel, values)),
-            }
-        }
-        let table = Lowered::table(Rel::new(Op::Union(inputs, columns.clone())), union.schema.clone(), columns);
-        Ok(Lowered { order: Order::appended(&orders), ..table })
-    }
-
     fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<Lowered> {
         let input = self.relation(&distinct.input)?;
         let mut site = self.site(&input);

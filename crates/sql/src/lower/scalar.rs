@@ -291,6 +291,13 @@ impl Site<'_, '_> {
         {
             arguments[0] = own;
         }
+        // DuckDB reads such a constant as `','` or as a group that is not there, where it is NULL for any other function.
+        if let ("array_to_string", [_, setting, ..]) | ("regexp_extract", [_, _, setting, ..]) = (name, &arguments[..])
+            && constant_of(setting).is_some_and(ScalarValue::is_null)
+        {
+            let what = if name == "array_to_string" { "separator" } else { "group" };
+            return Err(SqlError::new(format!("the {what} of `{name}` is NULL"), "give it a value").near(name));
+        }
         if let ("array_to_string", [list, ..]) = (name, &mut arguments[..]) {
             *list = ready_for_cast(list.clone(), &DataType::new_list(DataType::Utf8, true));
         }
@@ -335,7 +342,11 @@ impl Site<'_, '_> {
         // The `DOUBLE` 2.01 would be 2.009999999 seconds.
         let is_of_floats = name == "to_timestamp" && arguments.first().is_some_and(|it| it.data_type.is_floating());
         let exception = duckdbs_exception(name, &arguments)?;
+        let lists = (name == "cosine_distance").then(|| arguments.clone());
         let value = Expr { kind: ExprKind::Function(call.func.clone(), arguments), data_type: data_type.clone() };
+        if let Some(lists) = lists {
+            return Ok(kernels::nan_for_zeros().of_rows([vec![repeatable(value, 2)?], lists].concat()));
+        }
         if let Some((when, then)) = exception {
             return Ok(case(vec![(when, cast(then, data_type))], value));
         }

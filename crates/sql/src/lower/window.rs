@@ -114,7 +114,8 @@ impl Site<'_, '_> {
             let cause = format!("`{name}` over a part of a partition is not supported");
             return Err(SqlError::new(cause, "leave out the window's ORDER BY and frame").near(name));
         }
-        let recipe = self.composite(composite, &params.args, params.distinct, params.filter.as_deref(), implied)?;
+        let recipe =
+            self.composite(composite, &params.args, params.distinct, params.filter.as_deref(), implied, true)?;
         let mut add = |call: baton_plan::AggregateCall| {
             let (frame, data_type) = (frame.clone(), call.data_type.clone());
             add(WindowCall { function: WindowFunction::Aggregate(call), frame, data_type })

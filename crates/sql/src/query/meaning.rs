@@ -1,4 +1,4 @@
-//! Tells whether two expressions are the same but for their spelling, as `x::TEXT` and `CAST((x) AS VARCHAR)` are.
+//! Tells whether two expressions are the same but for their spelling, as `x::TEXT` and `CAST((x) AS VARCHAR)` are, or `x ^ 2` and `pow(x, 2)`.
 
 use std::{collections::BTreeSet, ops::ControlFlow};
 
@@ -9,7 +9,7 @@ use datafusion_sql::{
     sqlparser::ast::{self, VisitMut, VisitorMut},
 };
 
-use super::{Binder, bare, parts::is_rule_call, quoted, slashes::unmarked};
+use super::{Binder, bare, parts::is_rule_call, quoted, rewrite::rewrite, slashes::unmarked};
 
 /// An expression whose names are bound, in a form that is fit only for comparing.
 #[derive(PartialEq)]
@@ -24,10 +24,13 @@ impl Meaning {
     pub fn of(expr: &ast::Expr) -> Self {
         let (mut outline, mut leaves) = (unmarked(expr), Leaves::default());
         _ = VisitMut::visit(&mut outline, &mut leaves);
+        rewrite(&mut outline);
         let fields: Vec<_> = leaves.0.into_iter().map(|name| Field::new(name, DataType::Null, true)).collect();
         let planned = DFSchema::try_from(Schema::new(fields)).and_then(|schema| {
             SqlToRel::new(&Binder::default()).sql_to_expr(outline, &schema, &mut PlannerContext::new())
         });
+        // DataFusion notes a function's other name as an alias.
+        let planned = planned.map(|planned| planned.unalias_nested().data);
         planned.map_or_else(|_| Self::Written(bare(expr).clone().into()), |planned| Self::Planned(planned.into()))
     }
 }

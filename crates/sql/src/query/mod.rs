@@ -60,6 +60,7 @@ pub use rounding::is_rounding;
 pub use slashes::Slash;
 pub use survey::{Mention, Survey};
 pub use time_units::ToTimestamp;
+pub use typing::zones;
 pub use written_types::is_written_in_full;
 
 use datafusion_sql::sqlparser::ast::{self, Ident, ObjectName};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use baton_scalars::{JSON_OR_NULL, JSON_PARTS, LOWER_HEX, TRY_JSON_PARTS, WRITTEN_JSON};
+use baton_scalars::{JSON_OR_NULL, JSON_PARTS, LOOSE_JSON_PARTS, LOWER_HEX, WRITTEN_JSON};
 use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion_sql::sqlparser::ast::{self, Ident, Spanned};
@@ -208,7 +208,7 @@ pub(super) fn json_cast(json: ast::Expr, mut data_type: ast::DataType, kind: ast
         format: None,
     };
     let model = cast(ast::CastKind::Cast, ast::Expr::value(ast::Value::Null));
-    let name = if kind == ast::CastKind::TryCast { TRY_JSON_PARTS } else { JSON_PARTS };
+    let name = if kind == ast::CastKind::TryCast { LOOSE_JSON_PARTS } else { JSON_PARTS };
     cast(kind, call(quoted(name), vec![argument(json), argument(model)]))
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::IntervalMonthDayNano;
 use baton_types::{interval_text, read_interval};
-use datafusion_sql::sqlparser::ast::{self, Ident, VisitMut, VisitorMut};
+use datafusion_sql::sqlparser::ast::{self, Ident, Spanned, VisitMut, VisitorMut};
 
 use super::{
     Composite, argument, call,
@@ -17,6 +17,7 @@ use super::{
     rows::pad_row,
     take,
     typing::hide_texts,
+    values_of,
 };
 
 pub fn rewrite(syntax: &mut impl VisitMut) {
@@ -157,6 +158,10 @@ impl VisitorMut for Rewriter {
             }
             ast::Expr::Function(function) => {
                 let name = folded_path(&function.name);
+                // DataFusion's own makes floats of decimals, and texts of numbers.
+                if matches!(&*name, "nvl" | "ifnull") && values_of(function).is_some_and(|it| it.len() == 2) {
+                    function.name = vec![Ident::with_span(function.name.span(), "coalesce")].into();
+                }
                 if let Some(composite) = Composite::named(&name) {
                     composite.take_in_order(function);
                 }

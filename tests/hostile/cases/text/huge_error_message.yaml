@@ -7,4 +7,4 @@ steps:
 sinks: {o: {from: s}}
 ---
 outcome: failed
-mentions: ['step `s`', 'Cannot cast', 'to value of Decimal128']
+mentions: ['step `s`', 'Cannot cast', 'to value of Int32']

@@ -10,7 +10,7 @@ use datafusion_expr::Operator;
 use super::{
     fractions::make_fractions_exact,
     meeting::{make_constants_unsigned, widen_floats_beside_quotients},
-    operand::Operand,
+    operand::{Operand, Origin},
 };
 use crate::{
     kernels::whole_quotients,
@@ -74,6 +74,12 @@ pub fn prepare(
 #[inline(never)] // Its frame would be on the stack once for each level of the tree.
 pub fn divide(slash: &Divisor, operands: &mut [Operand]) -> Option<Operand> {
     let [left, right] = operands else { return None };
+    if !slash.is_double && left.is_whole() && right.is_whole() {
+        [&mut *left, &mut *right]
+            .into_iter()
+            .filter(|it| it.origin == Origin::BesideFloat)
+            .for_each(|it| it.cast(DataType::Float64));
+    }
     let has_no_places = |it: &Operand| it.data_type.is_null() || digits(&it.data_type).is_some_and(|it| it.1 <= 0);
     let sides = match (left.is_whole() && right.is_whole(), has_no_places(left) && has_no_places(right)) {
         (true, _) => Sides::Integers,

@@ -141,10 +141,12 @@ fn of_operands(mut outline: Expr, mut operands: Vec<Operand>, schema: &DFSchema)
                 && (value.is_whole() || other.origin != Origin::Fractions) =>
         {
             let (value, is_equal) = (value.expr.clone(), value.expr.clone().eq(other.expr.clone()));
-            return typed(when(is_equal, lit(ScalarValue::Null)).otherwise(value)?, schema);
+            let mut result = typed(when(is_equal, lit(ScalarValue::Null)).otherwise(value)?, schema)?;
+            if result.data_type.is_integer() {
+                result.origin = Origin::BesideFloat;
+            }
+            return Ok(result);
         }
-        // DataFusion's own makes floats of decimals, and texts of numbers.
-        Expr::ScalarFunction(call) if call.name() == "nvl" && operands.len() == 2 => call.func = coalesce(),
         Expr::ScalarFunction(call)
             if let Some(meant) = OfTextOrList::choice(&call.func, operands.iter().map(|it| &it.data_type)) =>
         {
@@ -322,6 +324,9 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
         {
             return Err(refusal("`concat_ws` takes no list", "write `array_to_string(list, separator)` for its items"));
         }
+        (Expr::ScalarFunction(call), all) if matches!(call.name(), "concat" | "concat_ws") => {
+            all.iter_mut().for_each(|value| escape_bytes(value, &DataType::Utf8, false));
+        }
         (Expr::ScalarFunction(call), [value, model]) if call.name().ends_with("cast_to_type") => {
             round_for_cast(value, &model.data_type);
         }
@@ -335,6 +340,7 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
             if to.is_integer() || to.is_string() || to.is_decimal() && written_decimal(&value.expr).is_none() {
                 as_decimal(value, schema)?;
             }
+            escape_bytes(value, field.data_type(), is_try);
             round_texts(value, field.data_type(), is_try);
             round_for_cast(value, field.data_type());
         }
@@ -368,6 +374,16 @@ fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DF
         value.cast(default.data_type.clone());
     }
     Ok(())
+}
+
+/// Where coercion makes such a cast, as for a pattern, the bytes are UTF-8.
+fn escape_bytes(value: &mut Operand, to: &DataType, is_try: bool) {
+    let wanted = partly_cast(&value.data_type, &baton_types::in_plan(to), is_try, kernels::needs_escapes);
+    let is_plain = value.text().is_some_and(|text| text.is_ascii() && !text.contains('\\'));
+    if wanted != value.data_type && !is_plain {
+        let escaped = kernels::escaping(&wanted, is_try).call(vec![std::mem::take(&mut value.expr)]);
+        *value = Operand::new(escaped, baton_types::in_plan(&wanted));
+    }
 }
 
 /// A text such as `12.5` that is cast to an integer is rounded, by way of a decimal. Where coercion makes the cast, as for

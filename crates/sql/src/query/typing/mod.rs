@@ -10,7 +10,7 @@ mod meeting;
 mod operand;
 mod planner;
 mod untyped;
-mod zones;
+pub mod zones;
 
 use std::cell::RefCell;
 

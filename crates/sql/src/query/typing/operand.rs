@@ -26,6 +26,8 @@ pub enum Origin {
     Fractions,
     /// It is a decimal only because no integer holds both a `BIGINT` and a `BIGINT UNSIGNED`.
     Integers,
+    /// It is an integer that `nullif` has compared with a float. A `/` of it asks for the fraction.
+    BesideFloat,
     Other,
 }
 

@@ -11,7 +11,7 @@ use super::operand::{Operand, item_type};
 use crate::{sql_error::refusal, types::with_leaves};
 
 /// For values of which any may be the result. A constant takes the zone of the others, which must agree.
-pub fn share(values: &mut [&mut Operand]) -> Result<()> {
+pub(super) fn share(values: &mut [&mut Operand]) -> Result<()> {
     // A constant is in UTC only for want of a zone, so it also yields to another constant.
     let is_weak = |it: &Operand| (is_constant(&it.expr), zone_of(&it.data_type).is_some_and(|zone| is_utc(&zone)));
     let zoned = values.iter().enumerate().filter(|(_, it)| !zones(&it.data_type).is_empty());
@@ -33,7 +33,7 @@ pub fn share(values: &mut [&mut Operand]) -> Result<()> {
 }
 
 /// For values of which the first is the result, and the others are only compared with it.
-pub fn follow_first(values: &mut [&mut Operand]) {
+pub(super) fn follow_first(values: &mut [&mut Operand]) {
     if let [first, others @ ..] = values
         && let Some(zone) = zone_of(&first.data_type)
     {
@@ -42,7 +42,7 @@ pub fn follow_first(values: &mut [&mut Operand]) {
 }
 
 /// For the times that one call measures or steps between. One without a zone is read on the clock of the others.
-pub fn read_on_one_clock(times: &mut [&mut Operand]) -> Result<()> {
+pub(super) fn read_on_one_clock(times: &mut [&mut Operand]) -> Result<()> {
     share(times)?;
     let Some(zone) = times.iter().find_map(|it| zone_of(&it.data_type)) else { return Ok(()) };
     for time in times {
@@ -57,7 +57,7 @@ pub fn read_on_one_clock(times: &mut [&mut Operand]) -> Result<()> {
     Ok(())
 }
 
-fn differ(one: &DataType, other: &DataType) -> bool {
+pub fn differ(one: &DataType, other: &DataType) -> bool {
     let are_two = |one: &DataType, other: &DataType| {
         matches!((one, other), (DataType::Timestamp(_, Some(a)), DataType::Timestamp(_, Some(b)))
             if a != b && !(is_utc(a) && is_utc(b)))
@@ -66,10 +66,14 @@ fn differ(one: &DataType, other: &DataType) -> bool {
 }
 
 fn move_to(value: &mut Operand, zone: &str) {
-    value.cast(with_leaves(&value.data_type, |leaf| match leaf {
+    value.cast(in_zone(&value.data_type, zone));
+}
+
+pub fn in_zone(data_type: &DataType, zone: &str) -> DataType {
+    with_leaves(data_type, |leaf| match leaf {
         DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(*unit, Some(zone.into())),
         other => other.clone(),
-    }));
+    })
 }
 
 /// The zone of all its instants, if they have one.
@@ -77,7 +81,7 @@ pub fn zone_of(data_type: &DataType) -> Option<String> {
     <[_; 1]>::try_from(zones(data_type)).ok().map(|[only]| only)
 }
 
-fn zones(data_type: &DataType) -> Vec<String> {
+pub fn zones(data_type: &DataType) -> Vec<String> {
     let mut zones = vec![];
     _ = map_leaves::<Infallible>(data_type, &mut |leaf| {
         if let DataType::Timestamp(_, Some(zone)) = leaf {
