@@ -3,7 +3,6 @@
 import itertools
 import re
 import shutil
-import subprocess
 
 import pytest
 

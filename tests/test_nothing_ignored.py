@@ -1,6 +1,5 @@
 """A frame, a parameter, a file of rows or a model that an analyst gives is used as it is, or refused."""
 
-import contextlib
 import datetime as dt
 import os
 import signal
