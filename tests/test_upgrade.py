@@ -354,9 +354,12 @@ def test_a_run_whose_next_has_another_zone_than_its_start_goes_on_as_it_was(upgr
         "SELECT 1 AS k, (TIMESTAMP '2024-01-01' + rate * INTERVAL 1 DAY) AT TIME ZONE 'Asia/Tokyo' AS x FROM rates"
     )
     workflow = {
-        "state": {"a": {"start": constant, "next": late}, "b": {"start": in_tokyo, "next": late}},
-        "carry": {"c": {"key": ["k"], "start": constant, "update": late}},
-        "steps": {"s": "SELECT hour(a.x) * 10000 + hour(b.x) * 100 + hour(c.x) AS h FROM a, b, c WHERE $iteration > 5"},
+        "state": {"a": {"start": constant, "next": "FROM late"}, "b": {"start": in_tokyo, "next": "FROM late"}},
+        "carry": {"c": {"key": ["k"], "start": constant, "update": "FROM late"}},
+        "steps": {
+            "late": late,
+            "s": "SELECT hour(a.x) * 10000 + hour(b.x) * 100 + hour(c.x) AS h FROM a, b, c WHERE $iteration > 5",
+        },
         "sinks": {"out": {"from": "s"}},
     }
     head = LIVE[: LIVE.index("retain")].replace(", in_flight: 2", "")
