@@ -333,3 +333,20 @@ def test_a_later_batch_needs_a_header_also_if_every_column_is_optional(cluster, 
 def test_two_decimals_of_16_or_17_digits_that_are_one_double_are_refused(tmp_path, twins):
     workflow = write(tmp_path, {"t.csv": "\n".join(["paid", *twins])}, "SELECT count(DISTINCT paid) FROM t")
     assert all(it in refusal(*workflow) for it in twins)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a row of words from a header")
+def test_a_first_row_of_words_is_counted(cluster, tmp_path):
+    batches, query = ["paid\n5\n", "Ana,north\nBo,south\n"], "SELECT count(*) FROM t"
+    assert rows(cluster, *stream(tmp_path, batches, query, columns={"paid": "BIGINT"}, optional=["paid"])) == [
+        (1,),
+        (2,),
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for twins gives up")
+def test_long_twins_are_found_among_over_a_million_numbers(tmp_path):
+    cells = [f"{1_600_000_000 + n}.1234567" for n in range(1_100_000)] + ["1700000000.1234567", "1700000000.1234568"]
+    assert cells[-1] in refusal(
+        *write(tmp_path, {"t.csv": "\n".join(["paid", *cells])}, "SELECT count(DISTINCT paid) FROM t")
+    )

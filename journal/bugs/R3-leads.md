@@ -23,7 +23,7 @@
 - The comparison with DuckDB compares no values for `fdiv`, `fmod`, `trunc` and `weighted_avg` of a `FLOAT`, medians of wide decimals, or `lag` with a fraction as its default. It has no operators, and 49 names that DuckDB lacks are only listed.
 - `list_median` of the whole decimals -9 and -8 is -8, and in DuckDB -9. `arbitrary(DISTINCT x)` has come to be refused.
 - An error in an unselected column of an ordered subquery has come to fail a `LIMIT` after a join.
-- A CSV file without a header still passes for one that lacks all of an input's optional columns, if its first line has only words and no such column is a text. pandas' own Parquet files do not keep the order of a category of numbers, so nothing can refuse those.
+- pandas' own Parquet files do not keep the order of a category of numbers, so nothing can refuse those.
 - A stream's partition folders get their type from the first batch, so `k=250.1` and a later `k=250.10` merge. Under `id,paid,,` an unquoted `1,250` is read as 1. A padded header strips leading spaces from quoted values too. A PostgreSQL array that begins at 0 is renumbered.
 - As saved files, a binary CatBoost `sum_models` gives log-odds, and LightGBM's `pred_early_stop` is not applied. `why` shows a rescaled column as a feature's value, and `taken` is true under an amendment.
 
