@@ -54,6 +54,8 @@ DIFFERENCES = [
         rows=f"THEIRS {HAS_NAN}",
     ),
     Difference(r"json_group_object\((DISTINCT )?(doubles?|float),.*", rows=f"THEIRS::VARCHAR {HAS_NAN}"),
+    # A cast to bytes also reads the characters that DuckDB refuses.
+    Difference(r"(TRY_)?CAST\(.* AS BLOB\)", rows="strlen(#0::VARCHAR) > length(#0::VARCHAR)"),
     # A negative length is none.
     Difference(r"overlay\(.*,.*,.*,.*\)", rows="#3 < 0"),
     # Time. Intervals compare by length, a series of dates has dates, there is no session's zone,

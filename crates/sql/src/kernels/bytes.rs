@@ -1,4 +1,5 @@
 //! Casts between bytes and texts. As in DuckDB, a byte that is no plain character of ASCII is written `\xAA`. Arrow would go by UTF-8.
+//! A text may also have other characters, which DuckDB refuses. Those are UTF-8, as in PostgreSQL.
 
 use std::{fmt::Write, sync::Arc};
 
@@ -30,7 +31,7 @@ fn convert(values: &ArrayRef, is_try: bool) -> Result<ArrayRef> {
     };
     let read = |text: &str| match unescaped(text.as_bytes()) {
         None if !is_try => Err(ArrowError::CastError(format!(
-            "Cannot cast string '{text}' to a BLOB, which is written in ASCII, with `\\xAA` for any byte; \
+            "Cannot cast string '{text}' to a BLOB, in which a backslash begins a byte such as `\\xAA`; \
              `arrow_cast(text, 'Binary')` gives its UTF-8"
         ))),
         bytes => Ok(bytes),
@@ -56,7 +57,7 @@ fn unescaped(mut text: &[u8]) -> Option<Vec<u8>> {
         (byte, text) = match text {
             [] => return Some(bytes),
             [b'\\', b'x', high, low, rest @ ..] => (digit(high)? << 4 | digit(low)?, rest),
-            [b'\\' | 128.., ..] => return None,
+            [b'\\', ..] => return None,
             [byte, rest @ ..] => (*byte, rest),
         };
         bytes.push(byte);

@@ -379,7 +379,7 @@ fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DF
 /// Where coercion makes such a cast, as for a pattern, the bytes are UTF-8.
 fn escape_bytes(value: &mut Operand, to: &DataType, is_try: bool) {
     let wanted = partly_cast(&value.data_type, &baton_types::in_plan(to), is_try, kernels::needs_escapes);
-    let is_plain = value.text().is_some_and(|text| text.is_ascii() && !text.contains('\\'));
+    let is_plain = value.text().is_some_and(|text| !text.contains('\\'));
     if wanted != value.data_type && !is_plain {
         let escaped = kernels::escaping(&wanted, is_try).call(vec![std::mem::take(&mut value.expr)]);
         *value = Operand::new(escaped, baton_types::in_plan(&wanted));
