@@ -14,7 +14,7 @@ A coordinator works out one `Wait` (`coordinator/yielding.rs`), tells the schedu
 
 | it waits for | it must yield | and then |
 | --- | --- | --- |
-| the processor | a turn after it was prepared; three, if it has less than a turn's work left | goes back to the queue, at a saved version |
+| the processor | a turn after it was prepared; three, if it has less than a turn's work left | goes back to the queue, at a saved version; a replay at its newest checkpoint |
 | a batch, or its client | after one turn | stays away until that has come |
 | the store, or a file that it has lost | after one turn, even if it never was prepared | goes back to the queue |
 | a query that computes | after 30 s, and only once | begins again, and no longer counts as brief |
@@ -24,7 +24,9 @@ A coordinator works out one `Wait` (`coordinator/yielding.rs`), tells the schedu
   Before, the four times were not multiplied for a run that was nearly done. By the log `logistic` had 90 s. With about 20 s of preparation it would now have 240, and needed about 180.
 - **The store** counts only while a worker reports a late read, and no split has been asked for and no version saved for 3 s. A giant that loads slowly must not yield, or two would undo each other's loads for ever.
 - **All that have been idle for a whole turn yield at once,** and before any run that works. One at a time, and after 90 s each as they seemed nearly done, dozens of [driven loops without a client](the-closing-check.md#a-real-loss-of-power) held the queue up. That cause is from reading the code.
-- **A run's reason** ends with what the largest run on its workers is doing. A status goes to all who may read that run, so it names the other only if no restriction covers it.
+- **A run that has had a turn no longer goes first as brief.** If its guess was too low, it passed the run that it had just made way for.
+- **A reason no longer names a loss** once an epoch has ended on purpose since. On the fleet it had named one for minutes.
+- **A waiting run's reason** ends with what the largest run on its workers is doing. A status goes to all who may read that run, so it names the other only if no restriction covers it.
 
 ## Two giants at once
 
@@ -39,7 +41,7 @@ That run now counts as having passed. And a run that cannot fit beside those wit
 
 ## What is left
 
-- A replay waits in no queue, and does not yield.
+- A replay begins without asking, and yields only once its record names a checkpoint. One that reads a single machine's copy of a batch never has one.
 - Cold runs are not admitted against the store. Each gets a share of the workers' requests instead.
 - A giant that has not prepared after 300 s is still no longer waited for, and nor is a query that has given way once.
 - Runs, queries and standbys still drive their epochs with their own code (step C4).

@@ -10,7 +10,7 @@ from harness.data import write_data
 
 from . import trace
 from .fleet import Fleet, start
-from .test_pauses import lose_saved_files
+from .test_pauses import fleet_with, lose_saved_files
 
 DAYS, HELD = 8, 6
 WORKFLOW = f"""
@@ -27,8 +27,8 @@ sinks:
 """
 
 
-@pytest.mark.parametrize("loses_its_files", [False, True])
-def test_a_replay_goes_on_where_the_death_of_its_coordinator_has_stopped_it(s3, proxy, tmp_path, loses_its_files):
+def prepare(s3, tmp_path):
+    """Gives the workflow, its bucket, and a fault that holds one batch back until the event is set."""
     days = {f"days/{day}/": f"SELECT i * {day} AS cents FROM range(100) t(i)" for day in range(1, DAYS + 1)}
     write_data(tmp_path / "data", days, files=1)
     for day in days:
@@ -41,6 +41,12 @@ def test_a_replay_goes_on_where_the_death_of_its_coordinator_has_stopped_it(s3, 
         if f"days/{HELD}/part" in path:
             may_go.wait()
 
+    return workflow, bucket, may_go, hold
+
+
+@pytest.mark.parametrize("loses_its_files", [False, True])
+def test_a_replay_goes_on_where_the_death_of_its_coordinator_has_stopped_it(s3, proxy, tmp_path, loses_its_files):
+    workflow, bucket, may_go, hold = prepare(s3, tmp_path)
     with Fleet(tmp_path, 5, members=1, BATON_TRACE="1", **proxy.environment) as fleet:
         run = fleet.submit(workflow, f"s3://{bucket}/data")
         finished = fleet.wait_for_phase(run, "finished")
@@ -70,3 +76,35 @@ def test_a_replay_goes_on_where_the_death_of_its_coordinator_has_stopped_it(s3, 
         opened = trace.events(fleet.workers, run, "opened")
         later = {it["version"] for it in opened if it["epoch"] > replayed["epoch"] > finished["epoch"]} - {0}
         assert min(later) == (1 if loses_its_files else HELD)
+
+
+def test_a_replay_takes_turns_and_goes_on_where_it_has_given_way(s3, proxy, tmp_path):
+    """The workers have room for only one run at a time."""
+    workflow, bucket, may_go, hold = prepare(s3, tmp_path)
+    (short := tmp_path / "short.yaml").write_text(WORKFLOW.replace(f"iterations: {DAYS}", "iterations: 1"))
+    with fleet_with("1MiB", tmp_path, 3, BATON_TRACE="1", **proxy.environment) as fleet:
+        run = fleet.submit(workflow, f"s3://{bucket}/data")
+        fleet.wait_for_phase(run, "finished")
+        fleet.command("results", run, "--out", tmp_path / "want")
+        lose_saved_files(fleet)
+        proxy.fault = hold
+        try:
+            start(fleet.workers)
+            fleet.wait_for_workers()
+
+            def is_held():
+                fleet.command("results", run, "--out", tmp_path / "early", "--timeout", 1, check=False)
+                return any(it["last"] == HELD - 1 for it in trace.events(fleet.workers, run, "replayed"))
+
+            wait_for("the versions before the held batch", is_held)
+            before, other = fleet.status(run)["epoch"], fleet.submit(short, tmp_path / "data")
+            fleet.wait_for_phase(other, "finished")
+            wait_for("the replay's next turn", lambda: fleet.status(run)["epoch"] > before)
+        finally:
+            may_go.set()
+        got = ("results", run, "--out", tmp_path / "got")
+        wait_for("the results", lambda: fleet.command(*got, check=False).returncode == 0)
+        oracle.compare(tmp_path / "want", tmp_path / "got")
+        opened = trace.events(fleet.workers, run, "opened")
+        assert min({it["version"] for it in opened if it["epoch"] > before} - {0}) == HELD
+        assert any("has had its turn" in file.read_text() for file in tmp_path.rglob("*.log"))

@@ -73,6 +73,8 @@ pub(crate) async fn coordinate(
         };
         if let Some(worker) = blamed {
             record.retry_status.note_lost(worker);
+        } else if matches!(retryable_failure, Some(RetryableFailure::Regroup)) {
+            record.retry_status.note_regrouped();
         }
         if record.review_crashes(&crashes) && !record.wants_coordinator() {
             if service.registry.swap(&entry, record).await?.is_none() {
@@ -280,9 +282,9 @@ pub(crate) async fn coordinate(
             return Ok(());
         }
         if standstill::is_turn_over(&lease, &cause, began.elapsed()).await {
-            // A replay waits in no queue. It only lets go of its memory for a moment, in which the others are admitted.
+            // A replay that has got nowhere waits in no queue. It only lets go of its memory for a moment, in which the others are admitted.
             reservation = None;
-            if lease.record().missing.is_none() {
+            if lease.record().missing.is_none() || lease.record().replayed.is_some() {
                 standstill::end_turn(&lease, &worker_group[reporter], &cause).await;
                 consider(service, id);
                 return Ok(());

@@ -63,25 +63,29 @@ impl Wait {
 /// Tells the scheduler what the epoch waits for, and returns once it has given up its place. It does that only if it has been of
 /// some use or can be of none, or has only just left the queue. A run that waits for its stream or its client stays away until that has come.
 pub(crate) async fn take_turns(lease: &Lease, loop_end: &LoopEnd) {
-    let (reservation, before) = (&lease.reservation, lease.record().saved_version());
+    let progress = |record: &RunRecord| (record.saved_version(), record.replayed);
+    let (reservation, before) = (&lease.reservation, progress(&lease.record()));
     let mut noted = before;
     loop {
         sleep(RENEWAL_GAP).await;
         let (wait, record) = (Wait::of(lease, loop_end), lease.record());
         let is_prepared = lease.service.executors.get(lease.fence).map(|it| it.is_prepared());
         // A client that answers at once is awaited at nearly every look.
-        let has_moved = std::mem::replace(&mut noted, record.saved_version()) != record.saved_version();
+        let has_moved = std::mem::replace(&mut noted, progress(&record)) != noted;
         reservation.note_awaited(if has_moved { Awaited::Processor } else { wait.awaited() });
         // Its turn begins, although it may save nothing for a day.
         if matches!((&wait, is_prepared), (Wait::Batch(_) | Wait::Client(_), Some(true)) | (Wait::Mending, _)) {
             reservation.note_prepared();
         }
-        if !reservation.outlook().must_yield || record.missing.is_some() {
+        // A replay goes on from the checkpoint in its record. Its batches and answers have all come long ago.
+        let may_yield = record.missing.is_none()
+            || (record.replayed.is_some() && !matches!(wait, Wait::Batch(_) | Wait::Client(_)));
+        if !(reservation.outlook().must_yield && may_yield) {
             continue;
         }
         let has_just_begun = reservation.is_new() && is_prepared == Some(false);
         match wait {
-            Wait::Processor if !has_just_begun && record.saved_version() == before => continue,
+            Wait::Processor if !has_just_begun && progress(&record) == before => continue,
             Wait::Batch(batch) => {
                 let awaited = if batch.is_of_topic { "the next batch of" } else { "_SUCCESS in" };
                 let reason = format!("waiting for {awaited} {}; other runs have its memory meanwhile", batch.folder);

@@ -368,15 +368,17 @@ impl RunRecord {
         !self.is_deleted() && self.quarantine().is_none() && (self.missing.is_some() || !self.is_stopped())
     }
 
-    /// Whether it must wait for its turn. One that has had a retryable failure has not lost its reservation.
+    /// Whether it must wait for its turn. One that has had a retryable failure has not lost its reservation. A replay begins at
+    /// once, as someone waits to read, and queues only after it has got somewhere.
     pub fn needs_admission(&self) -> bool {
-        !self.is_stopped() && self.missing.is_none() && !self.has_reservation
+        !self.has_reservation && if self.missing.is_some() { self.replayed.is_some() } else { !self.is_stopped() }
     }
 
     /// Ends the epoch, so that another run can have its memory.
     pub fn go_back_to_queue(&mut self) {
         (self.coordinator, self.has_reservation) = (None, false);
-        self.report(Phase::Queued, None);
+        let replay = "saved versions are out of reach, and the run waits for its turn to go on computing them again";
+        self.report(Phase::Queued, self.replayed.map(|_| Reason::new(Code::VersionsOutOfReach, replay)));
     }
 
     /// Whether the epoch with this fence is still the run's own.

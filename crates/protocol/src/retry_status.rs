@@ -67,6 +67,13 @@ impl RetryStatus {
         }
     }
 
+    /// The last epoch has ended on purpose, so an earlier loss is no longer why nothing is saved.
+    pub fn note_regrouped(&mut self) {
+        if self.unable.is_empty() && self.cause.is_some() {
+            self.cause = Some("its workers or its plan have changed, so the run goes on from what is saved".into());
+        }
+    }
+
     /// The last epoch's coordinator reaches no other machine, so the worker that it has taken for lost may well be sound.
     pub fn note_cut_off(&mut self, coordinator: &str) {
         if self.unable.is_empty() {

@@ -53,7 +53,9 @@ pub async fn queue_up(
         match entry.record.clone() {
             Some(now) if now.run == record.run && now.epoch > record.epoch => return Ok(None),
             // It was paused for lack of machines, and that is no longer what it waits for.
-            Some(mut now) if now.run == record.run && now.wants_coordinator() && now.phase == Phase::Paused => {
+            Some(mut now)
+                if now.run == record.run && now.wants_coordinator() && now.phase == Phase::Paused && !now.held =>
+            {
                 now.go_back_to_queue();
                 registry.swap(&entry, now).await?;
             }

@@ -95,7 +95,9 @@ impl Scheduler {
     fn goes_first(&self, now: Duration, key: &RunKey, fleet: Capacity) -> bool {
         let (run, turn) = (&self.runs[key], self.policy.turn);
         let is_overdue = self.promise.as_ref().is_some_and(|(_, since)| now >= *since + TURNS_TO_GIVE_WAY * turn);
-        run.reservation().is_none() && (run.demand.has_priority || (run.demand.on(fleet).is_brief && !is_overdue))
+        // One that has had a turn has belied its guess, and would pass the run that it has just made way for.
+        let is_brief = run.epoch == 1 && run.demand.on(fleet).is_brief;
+        run.reservation().is_none() && (run.demand.has_priority || (is_brief && !is_overdue))
     }
 
     /// Gives whether the run is admitted.

@@ -46,6 +46,16 @@ fn a_turn_is_several_times_the_preparation_but_a_brief_run_does_not_wait_for_tha
 }
 
 #[test]
+fn a_run_that_was_taken_for_brief_does_not_pass_the_one_that_it_makes_way_for() {
+    let mut hall = Hall::new(2);
+    hall.submit_brief("a", 1);
+    hall.demand("a").work.horizon = Horizon::Until;
+    hall.submit("b", 2, 200, 2);
+    assert!(wait_for(&mut hall, "b", 40).is_some());
+    assert_eq!(hall.yields, 1);
+}
+
+#[test]
 fn a_run_that_found_its_tables_has_the_turn_of_one_that_made_them() {
     let mut hall = Hall::new(2);
     hall.preparing = Duration::from_secs(2 * 20);
