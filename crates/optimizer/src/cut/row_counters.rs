@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_plan::{NodeId, Plan, Relation, Route, RowCounter, Scope, Site, Subject, TableId, Target};
+use baton_plan::{NodeId, Plan, Relation, Route, RowCounter, Scope, Site, Source, Subject, TableId, Target};
 
 use super::{Cutter, draft::TapId};
 use crate::{
@@ -93,7 +93,11 @@ pub(super) fn row_counters(
     // What is sent is counted where it is encoded: at the edge that leads to its site.
     let at_sender = |(subject, site): (Subject, Site)| {
         let target = match (subject, site) {
-            (Subject::Sent(..), Site::Source(stage)) => Target::Stage(stage),
+            // A stage that could wait for itself has been given a table to read.
+            (Subject::Sent(..), Site::Source(stage)) => match plan.stages[stage].source {
+                Source::Table(table) => Target::Table(table),
+                _ => Target::Stage(stage),
+            },
             (Subject::Sent(..), Site::Table(table)) => Target::Table(table),
             _ => return Some((subject, site)),
         };

@@ -99,6 +99,8 @@ pub(super) struct Prices {
     quiet_bytes: Option<f64>,
     /// What the relayed channels of one edge may bring one worker together.
     room_bytes: f64,
+    /// Whether the rows have been counted.
+    is_counted: bool,
 }
 
 /// Rows to move.
@@ -132,6 +134,7 @@ impl Prices {
             may_go_by_machine: rules::is_enabled(rules::EXCHANGE_BY_MACHINE, facts.graph(), sizing),
             workers_each: workers.min(sizing.neighbours as f64 + 1.0),
             room_bytes,
+            is_counted: facts.is_counted,
             most_gathered_bytes,
             quiet_bytes,
             byte,
@@ -252,7 +255,7 @@ impl Prices {
         let pieces = (load.rows * share(from, self.workers)).min(self.workers * self.threads);
         // The limits are those of the executor's relays. To go beyond one makes all of a channel's rows go direct.
         let room_bytes = self.room_bytes / if from.is_one_lane() { 1.0 } else { self.workers };
-        let is_funnel_quiet = sent <= room_bytes.min(quiet_bytes * FUNNEL_FACTOR as f64);
+        let is_funnel_quiet = sent <= self.funnel_bytes(from)?;
         match how {
             Move::Hash(_) => (sent / self.workers <= quiet_bytes.min(room_bytes))
                 .then(|| (3.0 * sent + bytes * share(to, self.workers)) * self.byte + pieces * RELAYED_PIECE),
@@ -261,6 +264,12 @@ impl Prices {
             // Relays join the batches of their row, which then pack well.
             Move::Stay | Move::Coordinator => is_funnel_quiet.then_some(bytes * JOINED_SHARE * self.byte),
         }
+    }
+
+    /// In a grid, the most that a quiet channel of a broadcast or to the coordinator carries.
+    fn funnel_bytes(&self, from: &Spread) -> Option<f64> {
+        let room_bytes = self.room_bytes / if from.is_one_lane() { 1.0 } else { self.workers };
+        Some(room_bytes.min(self.quiet_bytes? * FUNNEL_FACTOR as f64))
     }
 
     /// Each channel has packets of its own.
@@ -278,7 +287,10 @@ impl Prices {
             Move::Hash(_) => sent + bytes * share(to, self.workers),
             Move::Stay | Move::Coordinator => bytes,
         };
-        (frames / self.threads).max(self.workers) * MESSAGE + traffic * self.byte
+        let messages = (frames / self.threads).max(self.workers);
+        // A hot lane takes only its own channel to the coordinator out of the relays. If the rows are guessed, all may.
+        let most_quiet = self.funnel_bytes(from).filter(|_| self.is_counted && *how == Move::Coordinator);
+        most_quiet.map_or(messages, |quiet| messages.min(bytes / quiet)) * MESSAGE + traffic * self.byte
     }
 }
 

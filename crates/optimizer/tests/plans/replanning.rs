@@ -1,7 +1,9 @@
 //! What replanning makes of counted rows.
 
 use baton_optimizer::{DisabledRules, Replanning, plan, replan, replanned};
-use baton_plan::{Count, Plan, Replan, Route, RowCounter, Scope, Site, Sizing, Strategy, Subject};
+use baton_plan::{
+    Count, Operator, Plan, Replan, Route, RowCounter, Scope, Site, Sizing, Source, Stage, Strategy, Subject, Target,
+};
 
 use super::{compile, example, sizing, usual_plan};
 
@@ -227,4 +229,45 @@ fn a_carried_table_that_has_grown_is_ranked_within_its_few_regions_by_range_buck
     let Replan { counts, .. } = replan(&plan, &shown(&plan, 0.0, |_| 3e6), 50, Replanning::Eagerly).unwrap().replan;
     let reshaped = Replan { shaping: counts.clone(), counts, ..Replan::default() };
     assert!(replanned(plan.graph.clone(), plan.sizing, reshaped).to_string().contains("range_bucket"));
+}
+
+#[test]
+fn partial_groups_are_counted_on_their_way_even_if_they_wait_in_a_table() {
+    let first = plan(compile(&example("calibrate"), 10_000_000_000), Sizing { workers: 400, ..grid() });
+    let is_counted = |edge| first.row_counters.iter().any(|counter| counter.site == Site::Edge(edge));
+    let merges = |stage: &&Stage| matches!(stage.pipes[0].operator, Operator::MergeAggregate(_));
+    let in_loop = first.stages.iter().filter(|stage| stage.scope == Scope::EachVersion).filter(merges);
+    let waiting = in_loop.filter_map(|stage| if let Source::Table(table) = stage.source { Some(table) } else { None });
+    let edge_to = |table| first.edges.iter().position(|edge| edge.to == Target::Table(table)).unwrap();
+    let edges = Vec::from_iter(waiting.map(edge_to));
+    assert!(!edges.is_empty() && edges.into_iter().all(is_counted), "{first}");
+}
+
+#[test]
+fn the_gain_of_another_plan_must_cover_the_versions_that_a_new_epoch_loses() {
+    let plan = trusted(sizing(6));
+    let mut deep = (*plan.graph).clone();
+    deep.in_flight = 30;
+    let deep = baton_optimizer::plan(deep.into(), plan.sizing);
+    let pays = |plan: &Plan| replan(plan, &shown(plan, 0.01, times(19.0)), 58, Replanning::IfItPays).is_some();
+    assert!(pays(&plan) && !pays(&deep));
+}
+
+#[test]
+fn a_hot_lane_with_few_rows_for_the_coordinator_is_no_reason_to_leave_the_plan_of_a_wide_run() {
+    let sizing = Sizing { workers: 1000, shards: 1000, threads: 1, neighbours: 19, table_bytes: 700 << 20, ..grid() };
+    let first = plan(compile(&example("calibrate"), 10_000_000_000), sizing);
+    // About what a fleet has counted. One provider has 22% of the ranking's candidates.
+    let count = |counter: &RowCounter| {
+        let (rows, hottest) = match (counter.site, &*counter.origin, counter.expected_rows) {
+            (Site::Edge(_) | Site::Sample(..), ..) => (0.0, 0.0),
+            _ if counter.is_in_reserve => (0.0, 0.0),
+            (_, "step `suspects`", ..100_000) => (7040.0, 0.22),
+            (_, "step `suspects`" | "step `provider_load`", _) => (3900.0, 0.0),
+            (_, _, expected) => (expected as f64, 0.0),
+        };
+        Count { rows, most_rows: rows * (hottest + 0.001), parts: 1000.0, bytes: 0.0 }
+    };
+    let shown = Vec::from_iter(first.row_counters.iter().map(count));
+    assert_eq!(replan(&first, &shown, 96, Replanning::IfItPays).map(|better| better.reason), None);
 }
