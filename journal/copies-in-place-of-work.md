@@ -52,6 +52,8 @@ Our first guard was the feature level. The simulator showed that to be a mistake
 Each shard goes to the worker that would inherit it if its machine were lost, so after one death every heir finds it on its own disk. After any other change it is copied from there. The bytes go to a file as they come, and are not decoded.
 For 10 billion claims of `rings` that is 61 GiB, or 160 MB for each worker. A calm run pays that only once it has lasted for ten times its preparation. One that has met a death or a leaver pays it at once.
 
+We first overlooked leavers. One goes with the next death, and holds the second copies of about three of the dead machine's 128 shards. So in a rolling restart nearly every death would still have cost a scan. A leaver's copies are now made again at its notice.
+
 Of five machines that die together, about one shard in twelve loses both holders. All then scan once, as before.
 
 ## Keys that outlive an epoch

@@ -5,15 +5,16 @@
 //!
 //! Nothing here says which rows an epoch uses. A copy only fills a cache, under a name that holds all that its rows depend on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_plan::{Placement, Plan};
-use baton_protocol::{Rank, copies::Member, layout::Layout};
+use baton_protocol::{Rank, layout::Layout};
 use baton_runtime::{Holding, Holdings, Key};
 
 use crate::handover::Transfer;
 
 /// For each such shard: its number, and the workers that have it in memory or on disk.
+#[derive(Clone)]
 pub(crate) struct Custody(BTreeMap<Key, (usize, Vec<Rank>)>);
 
 impl Custody {
@@ -36,6 +37,16 @@ impl Custody {
         self.0.is_empty()
     }
 
+    /// A copy has been made.
+    pub fn add(&mut self, Transfer { part, to, .. }: Transfer) {
+        self.0.entry(part).and_modify(|(_, holders)| holders.push(to));
+    }
+
+    /// What these workers have will not outlast the epoch.
+    pub fn write_off(&mut self, leavers: &BTreeSet<Rank>) {
+        self.0.values_mut().for_each(|(_, holders)| holders.retain(|holder| !leavers.contains(holder)));
+    }
+
     /// The shards that their `owners` lack, and others have.
     pub fn for_owners(&self, owners: &[Rank]) -> Vec<Transfer> {
         let transfer = |(&part, (shard, holders)): (&Key, &(usize, Vec<Rank>))| {
@@ -55,14 +66,17 @@ impl Custody {
     }
 }
 
-/// Who would own each shard if its owner's machine were lost. No one would if the rest had to cut the rows into other shards.
-pub(crate) fn heirs(layout: &Layout, worker_group: &[Member], owners: &[Rank]) -> Vec<Option<Rank>> {
-    heirs_among(layout, &Vec::from_iter(worker_group.iter().map(|it| (&*it.name, &*it.machine))), owners)
-}
-
-fn heirs_among(layout: &Layout, workers: &[(&str, &str)], owners: &[Rank]) -> Vec<Option<Rank>> {
+/// Who would own each shard if its owner's machine were lost, and the `leavers` went too. No one would if the rest had to cut the
+/// rows into other shards. The `workers` are their names and machines, by rank.
+pub(crate) fn heirs(
+    layout: &Layout,
+    workers: &[(&str, &str)],
+    owners: &[Rank],
+    leavers: &BTreeSet<Rank>,
+) -> Vec<Option<Rank>> {
     let owners_without = |machine: &str| {
-        let rest = Vec::from_iter((0..workers.len()).filter(|&rank| workers[rank].1 != machine));
+        let rest = (0..workers.len()).filter(|rank| workers[*rank].1 != machine && !leavers.contains(rank));
+        let rest = Vec::from_iter(rest);
         let names = Vec::from_iter(rest.iter().map(|&rank| workers[rank].0.to_owned()));
         layout.suits(&names).then(|| Vec::from_iter(layout.owners(&names).into_iter().map(|owner| rest[owner])))
     };
@@ -97,10 +111,14 @@ mod tests {
     }
 
     fn second_copies(custody: &Custody, machines: usize) -> Vec<Transfer> {
+        beside_leavers(custody, machines, &BTreeSet::new())
+    }
+
+    fn beside_leavers(custody: &Custody, machines: usize, leavers: &BTreeSet<Rank>) -> Vec<Transfer> {
         let (workers, layout, owners) = fleet(machines);
         let workers = Vec::from_iter(workers.iter().map(|(name, machine)| (&**name, &**machine)));
         let labels = Vec::from_iter(workers.iter().map(|it| it.1));
-        custody.for_heirs(&owners, &heirs_among(&layout, &workers, &owners), &labels)
+        custody.for_heirs(&owners, &heirs(&layout, &workers, &owners, leavers), &labels)
     }
 
     #[test]
@@ -108,9 +126,7 @@ mod tests {
         for machines in [2, 3, 7, 25] {
             let (workers, layout, owners) = fleet(machines);
             let mut custody = held_by(owners.iter().map(|&owner| vec![owner]));
-            for Transfer { part, to, .. } in second_copies(&custody, machines) {
-                custody.0.get_mut(&part).unwrap().1.push(to);
-            }
+            second_copies(&custody, machines).into_iter().for_each(|copy| custody.add(copy));
             assert!(second_copies(&custody, machines).is_empty());
             for lost in 0..machines {
                 let rest = Vec::from_iter((0..workers.len()).filter(|rank| rank / 2 != lost));
@@ -118,6 +134,20 @@ mod tests {
                 assert!(custody.0.values().all(|(shard, holders)| holders.contains(&rest[owners[*shard]])));
             }
         }
+    }
+
+    #[test]
+    fn a_death_that_a_leaver_goes_with_loses_no_shard_of_the_dead() {
+        let (machines, leavers) = (7, BTreeSet::from([4, 5]));
+        let owners = fleet(machines).2;
+        let mut custody = held_by(owners.iter().map(|&owner| vec![owner]));
+        second_copies(&custody, machines).into_iter().for_each(|copy| custody.add(copy));
+        custody.write_off(&leavers);
+        let copies = beside_leavers(&custody, machines, &leavers);
+        assert!((1..owners.len() / 2).contains(&copies.len()));
+        copies.into_iter().for_each(|copy| custody.add(copy));
+        let is_elsewhere = |shard: usize, holder: &Rank| holder / 2 != owners[shard] / 2 && !leavers.contains(holder);
+        assert!(custody.0.values().all(|(shard, holders)| holders.iter().any(|it| is_elsewhere(*shard, it))));
     }
 
     #[test]

@@ -33,11 +33,11 @@ pub(crate) async fn copy(
     order(fleet, (donors, takers), transfers, (haste, SPARE_TRANSFERS), request).await
 }
 
-/// The same within an epoch, onto the takers' disks. Gives how many have arrived. A taker takes one part at a time, so a donor that
+/// The same within an epoch, onto the takers' disks. Gives those that have arrived. A taker takes one part at a time, so a donor that
 /// gave only when it is idle would hold up all others.
-pub(crate) async fn shelve(fleet: &Fleet, start: &Start, transfers: &[Transfer]) -> usize {
+pub(crate) async fn shelve(fleet: &Fleet, start: &Start, transfers: &[Transfer]) -> Vec<Transfer> {
     let request = |part, donor| Request::Shelve { fence: start.fence, part, donor };
-    order(fleet, (start, start), transfers, (Haste::Urgent, 0), request).await.into_iter().filter(|has| *has).count()
+    arrived(transfers, order(fleet, (start, start), transfers, (Haste::Urgent, 0), request).await)
 }
 
 /// Before an epoch's work is shared out, owners copy the shards that other workers have.
@@ -49,7 +49,7 @@ pub(crate) async fn bring_shards(fleet: &Fleet, executor: &Executor, holdings: &
 }
 
 /// Copies within an epoch that has opened no work yet. Gives the parts that have arrived.
-pub(crate) async fn copy_ahead(fleet: &Fleet, executor: &Executor, mut transfers: Vec<Transfer>) -> Vec<Transfer> {
+pub(crate) async fn copy_ahead(fleet: &Fleet, executor: &Executor, transfers: Vec<Transfer>) -> Vec<Transfer> {
     if transfers.is_empty() {
         return transfers;
     }
@@ -60,9 +60,12 @@ pub(crate) async fn copy_ahead(fleet: &Fleet, executor: &Executor, mut transfers
     if !replies.await.iter().all(|reply| matches!(reply, Ok(Reply::Yes))) {
         return Vec::new();
     }
-    let mut arrivals = copy(fleet, start, start, &transfers, Haste::Urgent).await.into_iter();
-    transfers.retain(|_| arrivals.next() == Some(true));
-    transfers
+    arrived(&transfers, copy(fleet, start, start, &transfers, Haste::Urgent).await)
+}
+
+/// Those of the `transfers` of which [`copy`] has said so.
+pub(crate) fn arrived(transfers: &[Transfer], arrivals: Vec<bool>) -> Vec<Transfer> {
+    transfers.iter().zip(arrivals).filter_map(|(it, has_arrived)| has_arrived.then_some(*it)).collect()
 }
 
 async fn order(

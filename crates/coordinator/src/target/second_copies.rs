@@ -3,7 +3,12 @@
 //!
 //! No one keeps count of which splits are finished. A leaver is asked for each of its own, and gives those that it has.
 
-use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    time::Duration,
+};
 
 use baton_protocol::Rank;
 use baton_runtime::{Haste, Key, fan_out};
@@ -44,7 +49,7 @@ impl Steering<'_> {
                 sleep(ROUND_GAP).await;
             }
             if is_prepared().await {
-                self.copy_shards().await;
+                match self.copy_shards().await {}
             }
         };
         futures::future::join(of_splits, of_shards).await;
@@ -74,7 +79,7 @@ impl Steering<'_> {
                 }
             }
             let arrivals = handover::copy(fleet, start, start, &transfers, Haste::Urgent).await;
-            let arrived = Vec::from_iter(transfers.iter().zip(arrivals).filter_map(|(it, has)| has.then_some(it)));
+            let arrived = handover::arrived(&transfers, arrivals);
             takers.extend(arrived.iter().map(|it| (it.part, it.to)));
             if !arrived.is_empty() {
                 tracing::info!(run = start.run.id, parts = arrived.len(), "a leaver has handed finished splits over");
@@ -90,14 +95,29 @@ impl Steering<'_> {
         self.executor.is_prepared() && (is_long || has_leavers || known.has_had_leavers || known.has_lost_workers)
     }
 
-    async fn copy_shards(&self) {
-        let (lease, start) = (self.setting.lease, &self.executor.start);
-        let heirs = custody::heirs(&lease.record().layout, &start.worker_group, &start.owners);
-        let machines = Vec::from_iter(start.worker_group.iter().map(|it| &*it.machine));
-        let transfers = self.custody.for_heirs(&start.owners, &heirs, &machines);
-        if !transfers.is_empty() {
-            let shelved = handover::shelve(&lease.service.fleet, start, &transfers).await;
-            tracing::info!(run = start.run.id, shelved, of = transfers.len(), "shards have second copies");
+    /// A leaver goes with the next death, and so do the copies that it holds. So those are made again at its notice.
+    async fn copy_shards(&self) -> Infallible {
+        let (lease, start, mut custody) = (self.setting.lease, &self.executor.start, self.custody.clone());
+        let workers = Vec::from_iter(start.worker_group.iter().map(|it| (&*it.name, &*it.machine)));
+        let machines = Vec::from_iter(workers.iter().map(|it| it.1));
+        loop {
+            let leavers = self.loop_end.leavers.peek(|leavers| BTreeSet::from_iter(leavers.keys().copied()));
+            custody.write_off(&leavers);
+            let heirs = custody::heirs(&lease.record().layout, &workers, &start.owners, &leavers);
+            let transfers = custody.for_heirs(&start.owners, &heirs, &machines);
+            if !transfers.is_empty() {
+                let shelved = handover::shelve(&lease.service.fleet, start, &transfers).await;
+                tracing::info!(
+                    run = start.run.id,
+                    shelved = shelved.len(),
+                    of = transfers.len(),
+                    "shards have second copies"
+                );
+                shelved.into_iter().for_each(|copy| custody.add(copy));
+            }
+            self.loop_end.leavers.until(|now| now.len() > leavers.len()).await;
+            // The other workers of its machine follow at once.
+            sleep(ROUND_GAP).await;
         }
     }
 }
