@@ -16,6 +16,10 @@ a lost shard, and a replay. On the day without a store, `rings` saved nothing in
 
 Each scene needs one of the changes below, so these are their own gains.
 
+The check's miniature day was played twice. With all its parts it gave no result: the host had eleven busy threads for each core, and the workers were not all back in time for its report.
+Without the analysts and the run that fills memory, `rings` and `logistic` each took 1.1 times their time alone, through 4 deaths and 6 restarts, with the calm runs' digests. The store gave 1.19 tables, where the two alone fetch 1.41.
+The times alone were taken on a busier host, so that ratio flatters.
+
 ## No ledger of splits
 
 The earlier design had a state for each split (`Waiting`, `Reading`, `Done`), fed by a new field of `NextSplit`. It was not built, as it is not needed. A worker's cache already knows which splits it has finished, and a request for any other is refused.
