@@ -14,7 +14,8 @@ We had put that down to the back edge: the new state was ready 124 ms after its 
 | 400 workers, over a dozen of the first 79 versions of a warm run | 14 | a pass over the rows in doubt, of 40 to 80 | a tenth of them, or half, or all |
 | the same run | | an `Open` late by 50 to 260, in most versions from the 13th on | whole machines, and the rows behind their hubs |
 
-- **The first two are taken to be relays.** Their time is in no stage, and their ranks are those of a way's columns. The ranking's exchange had 15 KB from each worker, and so took two columns of 20. A first relay cut 9,000 rows apart, and dropped none.
+- **The first two are relays.** In four of the grid's 20 columns the median worker took 20 to 22 ms, and in the others 13 to 15. On 1,000 workers three columns took 44 to 59, and the others 25 to 30.
+  The ranking's exchange had 15 KB from each of 400 workers, and so took two columns. By arithmetic a first relay cut 9,000 rows apart, and dropped none.
   A second one got 5,600 for each region that its receivers owned, and some had five regions. Three versions in flight hide a worker that is slow once, but not one that is slow every time.
 - **Passes fell in different versions,** as workers chose different boxes. A fixed order of preference now makes them agree.
 - **Machines stalled while they wrote cache files.** In the cold run's loop, 7 versions of about 60 had an `Open` that was late by over 40 ms.
@@ -50,6 +51,18 @@ An iteration of `calibrate` on 10,000 claims with three in flight, in ms, from w
 
 So most of the loss is back, but not all: 0.1.0 shared those rows between two workers.
 
+## On a fleet
+
+Commit 3747defe ran against 0.2.0 on 24 machines, with 192 workers and 4.8 billion claims. It has that day's changes to operators too. Each figure is one run, and the digests were equal.
+
+| warm `calibrate` | 0.2.0 | new |
+| --- | --- | --- |
+| seconds | 6.07 | 5.59; 5.87 |
+| packets between machines | 676,000 | 550,000; 560,000 |
+
+**The aim was 0.4 of the time, and it is missed by far: 0.92 to 0.97.** No column stands out any more: in each of the 14 the median worker took 12 to 14 ms. The last `Open` was mostly late by 15 to 50 ms.
+But the hosts took 32 to 53% from three machines, and one of those was last in 93% of the versions. The busiest worker of a version took 63 ms and the mean one 14, and cores were idle for 57% of the time. No fleet has run 1,000 workers since.
+
 ## Plans that were left at once
 
 - **`calibrate` on 1,000 workers** was planned again after version 3, at 70% of its price. With the fleet's counts a test gives the same plan and the same 70%. One provider has 22% of the ranking's candidates, so one lane sent the coordinator 48 KB, which is more than a quiet channel may.
@@ -67,6 +80,7 @@ On the fleet the ranking's stages have a quarter of a worker's time, so they can
 
 ## What stands in the way
 
+- **A version goes at the pace of a worker whose host has just taken its core,** as above. Only [work that moves within a version](sharing-within-a-version.md) can hide that, and it is not built for rows in doubt.
 - **The thread for tasks takes 5 to 6 ms of each worker's version,** on the fleet and on one host alike, and has no hot spot. The kernel has a quarter of that, Tokio and futures a seventh, and no function of ours over 3%. A worker has a dozen stages and as many tables in each version, and its threads fall asleep over twenty times.
 - **The second hop of a narrow way** still costs 380 messages for each column, and is now most of what crosses the network.
 - **A version's chain has four exchanges after the state's,** each of which waits for the slowest of 400 workers. At 300 ms it allows no pace under 27 ms. More unfinished versions would leave quiet channels less room.
