@@ -140,3 +140,4 @@ A tenth bug was planted later: a lane that gets only the rows in doubt is given 
 - A box knows nothing of how numbers move together. In `calibrate` the weights and the cutoffs fall together, which would
   allow a far longer life.
 - Boxes now [outlast an epoch and a run](keeping-work.md#boxes), but not a worker's loss of a split.
+- Workers now [choose the same boxes](less-for-each-worker.md), so that their passes fall in the same versions.

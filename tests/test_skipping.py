@@ -118,3 +118,18 @@ def test_a_chain_of_joins_with_many_matches_is_proved_in_bounded_memory(not_skip
 )
 def test_most_claims_are_skipped_however_the_score_is_worded(workflow, skipping, not_skipping, claims, tmp_path):
     assert compare(skipping, not_skipping, ROOT / f"{workflow}.yaml", claims, tmp_path) < 0.3
+
+
+def test_long_batches_of_rows_in_doubt_give_the_same_answer(skipping, not_skipping, tmp_path):
+    """The widest box leaves rows enough for several, and the narrower ones are made from slices of those."""
+    assert compare(skipping, not_skipping, ROOT / "examples/calibrate.yaml", "synthetic:claims=4000000", tmp_path) < 0.3
+
+
+def test_long_batches_of_a_sorted_table_give_what_the_plain_kernels_do(tmp_path):
+    workflow = tmp_path / "logistic.yaml"
+    workflow.write_text((ROOT / "examples/logistic.yaml").read_text().replace("iterations: 80", "iterations: 16"))
+    with (
+        Cluster(tmp_path / "fast", 2, BATON_SPLIT_BYTES="64MiB") as fast,
+        Cluster(tmp_path / "plain", 2, BATON_KERNELS="plain") as plain,
+    ):
+        compare(fast, plain, workflow, "synthetic:claims=1200000", tmp_path)

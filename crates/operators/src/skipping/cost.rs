@@ -7,10 +7,13 @@
 //! same horizon have the same box, and leave it in the same version. But each has its own sample, and near the least
 //! cost neighbouring horizons differ by less than samples do. So the choice goes by a fixed order, and not by that cost.
 
+/// Boxes nest so deep.
+pub(super) const MOST_LEVELS: usize = 3;
 /// The numbers of versions that a box can be meant for.
 const HORIZONS: [u64; 6] = [4, 8, 16, 32, 48, 64];
 /// The same, in the order in which they are preferred. The first that costs at most so many times the least is taken.
-const PREFERRED: [u64; 6] = [16, 32, 64, 8, 48, 4];
+/// The first order is for a pass over the whole table, whose box must hold the narrower ones.
+const PREFERRED: [[u64; 6]; 2] = [[32, 64, 16, 48, 8, 4], [16, 32, 64, 8, 48, 4]];
 const TOLERATED_FACTOR: f64 = 1.25;
 /// What a pass costs, apart from copying.
 pub(super) const PASS_COST: f64 = 2.0;
@@ -42,9 +45,10 @@ pub(super) fn candidates(longest: u64, mut doubt_for: impl FnMut(u64) -> f64) ->
     candidates
 }
 
-/// The best one for now, and whether to copy its rows. `room` is the share of the rows that there is memory for.
-pub(super) fn choose(candidates: &[Candidate], room: f64, may_nest: bool) -> Option<(Candidate, bool)> {
-    let mut options = Vec::new();
+/// The best one for now, and whether to copy its rows. `room` is the share of the rows that there is memory for,
+/// and `depth` the number of boxes around it.
+pub(super) fn choose(candidates: &[Candidate], room: f64, depth: usize) -> Option<(Candidate, bool)> {
+    let (mut options, may_nest) = (Vec::new(), depth + 1 < MOST_LEVELS);
     for (at, outer) in candidates.iter().enumerate() {
         for is_copied in [true, false].into_iter().filter(|&is_copied| !is_copied || outer.doubt <= room) {
             let (making, picking) = match is_copied {
@@ -62,15 +66,15 @@ pub(super) fn choose(candidates: &[Candidate], room: f64, may_nest: bool) -> Opt
     }
     let least = options.iter().map(|option| option.0).fold(f64::INFINITY, f64::min);
     options.retain(|option| option.0 <= TOLERATED_FACTOR * least && option.0 < WORTHWHILE_COST);
-    let best = options.into_iter().min_by(|a, b| a.1.preference().cmp(&b.1.preference()).then(a.0.total_cmp(&b.0)));
+    let best = options.into_iter().min_by(|a, b| a.1.place(depth).cmp(&b.1.place(depth)).then(a.0.total_cmp(&b.0)));
     best.map(|(_, candidate, is_copied)| (candidate, is_copied))
 }
 
 impl Candidate {
     /// A horizon that was cut short has the place of the one that it was cut from.
-    fn preference(&self) -> Option<usize> {
+    fn place(&self, depth: usize) -> Option<usize> {
         let uncut = HORIZONS.into_iter().find(|&horizon| horizon >= self.horizon)?;
-        PREFERRED.iter().position(|&horizon| horizon == uncut)
+        PREFERRED[depth.min(1)].iter().position(|&horizon| horizon == uncut)
     }
 }
 
@@ -79,13 +83,13 @@ mod tests {
     use super::*;
 
     fn chosen(longest: u64, room: f64, doubt_for: fn(u64) -> f64) -> Option<(u64, bool)> {
-        choose(&candidates(longest, doubt_for), room, true).map(|(candidate, is_copied)| (candidate.horizon, is_copied))
+        choose(&candidates(longest, doubt_for), room, 0).map(|(candidate, is_copied)| (candidate.horizon, is_copied))
     }
 
     #[test]
     fn a_box_is_made_only_where_it_repays_its_pass() {
         assert_eq!(chosen(100, 0.15, |_| 0.01), Some((64, true)));
-        assert_eq!(chosen(100, 0.0, |_| 0.01), Some((32, false)));
+        assert_eq!(chosen(100, 0.0, |_| 0.01), Some((64, false)));
         assert_eq!(chosen(100, 0.15, |horizon| if horizon > 8 { 0.9 } else { 0.02 }), Some((8, true)));
         assert_eq!(chosen(100, 0.15, |_| 0.8), None);
         assert_eq!(chosen(2, 0.15, |_| 0.01), None);
@@ -99,7 +103,7 @@ mod tests {
             let chosen = |signs: u32| {
                 let noise = |at: usize| if signs >> at & 1 == 1 { 0.02 } else { -0.02 };
                 let candidate = |at: usize| Candidate { horizon: HORIZONS[at], doubt: doubts[at] + noise(at) };
-                choose(&[0, 1, 2, 3].map(candidate), 0.9, true).map(|(best, is_copied)| (best.horizon, is_copied))
+                choose(&[0, 1, 2, 3].map(candidate), 0.9, 1).map(|(best, is_copied)| (best.horizon, is_copied))
             };
             assert!((0..16).all(|signs| chosen(signs) == Some((16, true))), "{doubts:?}");
         }

@@ -10,7 +10,7 @@ use baton_sandbox::Supervisor;
 pub use self::reuse::SharedBoxes;
 use super::{
     Pass, PassLane, Remainder, SkipSpec,
-    cost::{self, PASS_COST},
+    cost::{self, MOST_LEVELS, PASS_COST},
     pass::Outcome,
     proof::{Premises, Proof, Rankings},
     state::{StateBox, Tracker},
@@ -19,7 +19,6 @@ use crate::Part;
 
 /// With fewer rows, starting the kernels costs more than running them.
 const LEAST_ROWS: usize = 4096;
-const MOST_LEVELS: usize = 3;
 /// Copies may take this part of what the table takes.
 const TABLE_PART: usize = 7;
 /// A sample has one row in so many, within these bounds, from at most so many batches.
@@ -233,7 +232,7 @@ impl Skipper {
         let candidates = cost::candidates(self.tracker.longest_life(self.newest), doubt_for);
         let room = self.room_bytes - self.levels.iter().map(|level| level.remainder.bytes).sum::<usize>();
         let share = room as f64 / (self.row_bytes * input.rows as f64);
-        let (best, is_copied) = cost::choose(&candidates, share, depth + 1 < MOST_LEVELS)?;
+        let (best, is_copied) = cost::choose(&candidates, share, depth)?;
         Some(Pass::new(premises(best.horizon), input.clone(), if is_copied { room } else { 0 }))
     }
 }
