@@ -34,14 +34,17 @@ pub(crate) fn by_categories(batches: &[Batch], categories: &[(usize, u64)]) -> R
     let mut counts = Vec::from_iter(categories.iter().filter_map(count));
     let price = |count: usize, uses: u64| (count > MANY_VALUES, 1024 * u64::from(count.ilog2() + 1) / uses, count);
     counts.sort_by_key(|&(count, uses, _)| price(count, uses));
-    let (most_rows, mut runs) = (batches.iter().map(Batch::rows).sum::<usize>().min(*STRETCH_ROWS.end()), 1);
+    let all_rows: usize = batches.iter().map(Batch::rows).sum();
+    let (most_rows, mut runs) = (all_rows.min(*STRETCH_ROWS.end()), 1);
     let key = Vec::from_iter(counts.into_iter().filter_map(|(count, _, at)| {
         runs = Some(runs * count).filter(|runs| runs * RUN_ROWS.start() <= most_rows)?;
         Some((at, false))
     }));
     let stretch_rows = (runs * RUN_ROWS.end()).clamp(*STRETCH_ROWS.start(), *STRETCH_ROWS.end());
+    // Few rows keep the usual length, or some threads would get no batch.
+    let longest = if all_rows < 2 * STRETCH_ROWS.start() { BATCH_ROWS } else { long_batches::rows_like(sample) };
     // A small subset gets a batch of its own, which its filter passes on whole.
-    let lengths = BATCH_ROWS / 4..=long_batches::rows_like(sample);
+    let lengths = BATCH_ROWS / 4..=longest;
     if key.is_empty() { Ok(batches.to_vec()) } else { cluster(batches, &key, stretch_rows, lengths, Kernels::Fast) }
 }
 
