@@ -71,7 +71,7 @@ This is 3747defe against 0.2.0 on 192 workers with 4.8 billion claims, one run e
 | cold: passes; threads were busy in the loop | 246 s; 557 s | 200 s; 481 s |
 | `logistic`: an iteration; threads were busy, in 30 | 287 ms; 774 s | 203 ms; 672 s |
 
-In 80 recorded versions of a warm run, the median worker made a pass in 4, 22, 37 and 64, and the record shows no other group that did. **But the busiest worker still took 63 ms against a mean of 14.**
+In 80 recorded versions of a warm run, the median worker made a pass in 4, 22, 37 and 64. No other version had over 22 slow workers, which is fewer than three machines have. **But the busiest worker still took 63 ms against a mean of 14.**
 Three machines that lost 32 to 53% to their hosts were last in 93% of the versions. So the agreement holds, and this fleet could not show what it gains. Its price is 9% more rows.
 
 ## What failed, and wrong guesses
