@@ -32,7 +32,7 @@ Figures are from one busy host with Zen 5, held to AVX2, and are of processor ti
 | --- | --- |
 | **Messages through gateways linger** before the loop (`runtime/executor/linger.rs`), and a window's requests all leave at once, where 64 did | 48 workers on 6 cores: 51,000 writes in place of 68,000 to 72,000; for the shuffle of `rings`, 41,000 in place of 48,000 |
 | **Ids that count up are kept without their slots** (`columns/column/counting.rs`) | 7.1 of the 36 bytes that a claim keeps at full size. With ids of 4 bytes, a worker's peak fell from 771 to 737 MiB for 10 million claims, and from 460 to 431 for 6.7 million from Parquet |
-| **Values of a large table are asked for 64 rows ahead** (`columns/simd/gather.rs`); a claim has three such loads | in a small program, 10 to 13 ns a load became 3.5 to 5.7. With 16 rows ahead it was 5 to 10 |
+| **Values of a large table are asked for ahead** (`columns/simd/ahead.rs`); a claim has three such loads | in a small program, with 64 rows ahead, 10 to 13 ns a load became 3.5 to 5.7. With 16 it was 5 to 10. The loop of `rings` needed the same, and its code now serves both |
 | **A stage decodes splits while its tables are on their way** (`runtime/executor/head_start.rs`) | at most the 1.4 s; not measured alone, as a host with more workers than cores has no idle time |
 | A fetch puts its answers in the order of their keys, where each key has one row | three passes over a window, and 4 bytes a row; not measured alone. Those functions had 0.2 s on the fleet |
 | **The same synthetic rows, faster without AVX-512.** This moves the limit, and gains nothing for files | 47 ns a claim became 30; with AVX-512, 13 stayed 13 |

@@ -7,22 +7,15 @@ use std::hint::black_box;
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 
-use super::{Level, extend, flags::Flag, level, map, prefetch, vectorised};
+use super::{Level, extend, flags::Flag, level, prefetch, vectorised};
 
 /// Positions are asked for so many bytes before they are needed.
 const BYTES_AHEAD: usize = 1024;
-/// A larger table does not fit the caches of one core, nor do the addresses of its pages.
-const CACHED_BYTES: usize = 2 << 20;
-/// Values in such a table are asked for so many rows before they are needed. Half as many hid half as much of the wait.
-const ROWS_AHEAD: usize = 64;
 
 /// The value of `table` at the `position` of each row.
 #[inline(always)]
 pub fn gather<T: Copy, A: Copy>(table: &[T], rows: &[A], position: impl Fn(A) -> u32 + Copy) -> Vec<T> {
     let last = last_position(table.len());
-    if size_of_val(table) > CACHED_BYTES && are_scattered::<T, A>(rows, position) {
-        return gather_ahead(table, &map(rows, move |row| position(row).min(last)));
-    }
     let chunks = if level() == Level::Avx2 { rows.as_chunks::<64>().0 } else { &[] };
     let mut out = Vec::with_capacity(rows.len());
     let slots = out.spare_capacity_mut().as_chunks_mut::<64>().0;
@@ -52,28 +45,6 @@ pub fn gather<T: Copy, A: Copy>(table: &[T], rows: &[A], position: impl Fn(A) ->
     // SAFETY: the position is at most `last`.
     let value = move |row| unsafe { *table.get_unchecked(position(row).min(last) as usize) };
     extend(&mut out, &rows[64 * chunks.len()..], value);
-    out
-}
-
-/// Whether, of a few neighbouring rows, most want different cache lines. The processor then cannot guess the next.
-#[inline(always)]
-fn are_scattered<T, A: Copy>(rows: &[A], position: impl Fn(A) -> u32) -> bool {
-    const SAMPLES: usize = 8;
-    let is_far = |pair: &&[A]| position(pair[0]).abs_diff(position(pair[1])) as usize * size_of::<T>() > 256;
-    rows.len() >= 2 * ROWS_AHEAD && 2 * rows.windows(2).step_by(rows.len() / SAMPLES).filter(is_far).count() > SAMPLES
-}
-
-/// A load holds up all later instructions until its value has come, where a prefetch holds up none.
-fn gather_ahead<T: Copy>(table: &[T], positions: &[u32]) -> Vec<T> {
-    let ask = |at: u32| prefetch(table.as_ptr().wrapping_add(at as usize).cast(), 1);
-    let (first, ahead) = positions.split_at(ROWS_AHEAD);
-    first.iter().copied().for_each(ask);
-    let mut out = Vec::with_capacity(positions.len());
-    out.extend(positions.iter().zip(ahead).map(|(&at, &later)| {
-        ask(later);
-        table[at as usize]
-    }));
-    out.extend(positions[ahead.len()..].iter().map(|&at| table[at as usize]));
     out
 }
 
@@ -119,14 +90,4 @@ pub(crate) fn gather_bits<A: Copy>(
 #[inline(always)]
 fn last_position(rows: usize) -> u32 {
     rows.checked_sub(1).expect("rows are taken from at least one row").min(i32::MAX as usize) as u32
-}
-
-#[test]
-fn a_large_table_gives_the_same_however_its_positions_lie() {
-    let table = Vec::from_iter((0..CACHED_BYTES as u64).map(|at| at * at));
-    for (step, rows) in [1, 7, 99_991].into_iter().flat_map(|step| [0, 127, 128, 129, 3000].map(|rows| (step, rows))) {
-        let positions = Vec::from_iter((0..rows).map(|row: u32| row * step % (3 << 20)));
-        let wanted = Vec::from_iter(positions.iter().map(|&at| table[(at as usize).min(table.len() - 1)]));
-        super::at_each_level(|| assert_eq!(gather(&table, &positions, |at| at), wanted));
-    }
 }

@@ -83,7 +83,7 @@ impl PackedRows {
             let last = words.len() as u64 - 1;
             let place = move |key: i64| (key.wrapping_sub(least) as u64).min(last) as u32;
             let places = with_ints!(keys, |keys| simd::map(keys, move |key| place(key.wide())));
-            simd::map(&simd::gather(words, &places, |place| place), Int::wide)
+            Vec::from_iter(simd::asking_ahead(words, &places).map(|place| words[place].wide()))
         });
         let present = NullBuffer::new(simd::bits(&found, |word| word & IS_PRESENT != 0));
         let matched = NullBuffer::union(Some(&present), key.nulls()).unwrap_or(present);
