@@ -99,6 +99,7 @@ way is taken, and not the rows.
 | manifests of Delta tables in buckets (`connectors/src/metadata_cache.rs`) | the process | the bucket and data root, the whole request for the replay, and the name, size and ETag of every file in a fresh listing of the log | exact: the sidecars and deletion vectors that those name are never written twice |
 | footers to guess from (the same file) | the process | the object's name and size, and its ETag or its time in the log | speed only |
 | S3 clients and read-ahead (`connectors/src/store/s3/`) | the process, an open object | the bucket; an offset in one pinned version | exact |
+| requests for a begun split (`connectors/src/store/s3/answers.rs`) | a run on one worker | the bucket, the object's key, ETag and version, and the range | exact |
 | a join's sorted rows, and the states over them (`operators/src/join/sorted.rs`, `totals.rs`) | the index | each bounded expression with its direction, and whether it is sorted by or is the reach; the aggregate's call. None depends on the version | [**fixed**](bugs/R3-J3-two-range-joins-shared-sorted-rows.md) |
 | whether a lane sends more than its share of a ranking (`operators/src/partial_top_k/share.rs`) | a plan on one worker | none | speed only: a lane that leaves rows out marks where |
 | group counts, trials and the Bloom filters of joins (`operators/src/aggregate/`, `join/bloom_filter.rs`), the order of a prepared shard | a plan, an index | the operator | speed only |

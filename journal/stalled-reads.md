@@ -19,7 +19,7 @@ as its listings, footers and columns are read one after another.
 
 The third and fourth rows are from an earlier series, whose calm runs took 0.49 to 0.83 s.
 
-**The rule** (`s3/hedge.rs`). A read whose answer has not begun after eight times the usual delay, and at least 100 ms, is sent again beside the first. It is in the HTTP client, so it also covers listings and a table's log.
+**The rule** (`s3/hedge.rs`), to which [more was added](a-slow-store-is-no-fault.md#copies). A read whose answer has not begun after eight times the usual delay, and at least 100 ms, is sent again beside the first. It is in the HTTP client, so it also covers listings and a table's log.
 Each answer earns a twentieth of such a request (`BATON_S3_HEDGES`), and none is sent while the store says that it is overloaded. So a store that is slow for all gets at most 5% more.
 
 **The wrong guess.** The first draft decided once, after the first wait, and could save up four requests. Two of four runs still sat out a stall. Now it asks again after each wait, sends up to three, and can save up sixteen.

@@ -101,6 +101,8 @@ Steps 1, 3 and 5, the shards of step 6, and the simulator's part were [done in a
 
 ### B. The store
 
+These steps, and step 2 of A, were [done in other ways](a-slow-store-is-no-fault.md).
+
 1. **A second opinion (G11).** `Retrier::insist` gives up after `READ_PATIENCE`, and the coordinator blames the reporter. Instead, `ReadDelay` gets the file and the offset, which make a `connectors::Probe`, and goes to the coordinator as a hindrance while the read goes on.
    The coordinator has another machine try that place, as `inputs::inquire` does for changed files. Only if that succeeds, and the read is still late, is the reporter at fault. With step A1, only its split need move.
    Otherwise the run waits with that reason, and must be able to yield (C3). *Delete:* `READ_PATIENCE`, also in `standstill.rs`.

@@ -1,18 +1,13 @@
-# G11: one object that the store gives to nobody for a minute ends the epoch, and a healthy worker is dropped with its splits
+# G11: One late object gets a healthy worker dropped with its splits
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Docs/architecture.md, "a new epoch repeats little but the dead worker's share". Here no worker dies.
+**How it showed.** One row group got no answer for 75 s. After 60 s the epoch ended, the worker that had asked was left out, and all that it had read was fetched again.
 
-**History.** Ten workers have read all of a table but one row group, whose server does not answer for 75 s. After 60 s the
-epoch ends. The worker that had asked is left out, though the store serves it otherwise and the next is no luckier.
-All that it had finished is fetched again from the store, which is already too slow. This repeats every minute.
+**Cause.** A read gave up after a minute, and whoever reported that was blamed.
 
-**Control.** The server answers after 30 s. There is one epoch, and each row group is fetched once.
+**Fix.** A run's scan does not give up. Its worker is left out only if another has done the very same read, and it still cannot. [The reasons](../a-slow-store-is-no-fault.md#a-second-opinion).
 
-**Cause.** `Retrier::insist` (connectors/store/s3/retries.rs) gives up after `READ_PATIENCE`, and its error does not say that
-the probe was answered. `Blocklist::note` (coordinator/worker_group.rs) blocks the reporter of any `Unreadable`, and
-`ask_in_turn` does without it. No request can give one split to another worker within an epoch. If any run is queued,
-`standstill::is_turn_over` also sends this one back to the queue.
+**Test.** `tests/faults/test_slow_store.py::test_an_object_that_nobody_can_read_is_no_workers_fault`, `test_a_worker_that_alone_cannot_read_an_object_is_left_out` and `test_a_store_that_serves_nobody_for_a_while_ends_no_epoch`.
 
-**Test.** `scripts/known-bugs G11`, which is expected to fail.
+**Cost.** A worker with a late read has another try it every 10 to 20 s. `Start::awaits_store` and `Probe::late_bytes` are new fields.

@@ -1,17 +1,13 @@
-# G6: one death in a slow load throws away the half-read splits of every worker, which is far more than the dead one's share
+# G6: A death in a slow load throws away every worker's half-read splits
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Docs/architecture.md, "a new epoch repeats little but the dead worker's share".
+**How it showed.** Two deaths in a load on 16 workers made the survivors fetch half of what they had read again.
 
-**History.** `calibrate` loads on 16 workers, with the fleet's plan and, as there, ten splits for each worker. The store needs
-30 s for the table. One worker dies when 15% have been fetched, and another when as much more has. Each should cost a
-sixteenth of what has been fetched. The survivors fetch half of it again. From the third epoch on splits are smaller.
+**Cause.** Only a whole split was kept, and a worker reads several at once. The end of an epoch cancelled their requests, and dropped the answers.
 
-**Control.** The same load without a death fetches each row group once.
+**Fix.** A split's requests and answers belong to the run until it is read to the end. The next epoch gives it to the same worker. [The reasons](../a-slow-store-is-no-fault.md#reads-outlive-the-epoch).
 
-**Cause.** Only a whole split is kept (`Scan::end` in runtime/executor/scan.rs, `Opened::finish_part` in fill.rs).
-`lanes_at_once` (runtime/executor/stage.rs) gives a stage that fetches by key from a bucket four lanes for each thread.
-Their splits share the store's rate, so they all end late. `ReadRetries::end` drops what has arrived for them.
+**Test.** `tests/faults/test_slow_store.py::test_no_survivor_loses_a_read_to_the_end_of_an_epoch`, and `crates/connectors/src/store/s3/answers.rs`.
 
-**Test.** `scripts/known-bugs G6`, which is expected to fail.
+**Cost.** Up to a sixteenth of a worker's memory during a load, which is given up when room is short. A begun split is decoded again. A worker that the next epoch does without goes on with its requests for up to 20 s.

@@ -1,15 +1,13 @@
-# G8: second requests are 5% of all reads, but they all go to the one slow server, and make a load much longer
+# G8: Second requests all go to the one slow server, and slow it further
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Connectors/store/s3/hedge.rs, "Second requests are paid for by first ones, so a store that is slow for all gets few more."
+**How it showed.** With one slow server among 24, a load took over 1.3 times as long as with `BATON_S3_HEDGES=0`.
 
-**History.** One of 24 busy servers takes 0.15 s for each request, and shares its time among those that it has. It has 4% of the
-blocks, and a second request for a block comes to the same server. So the 5% that are allowed more than double its requests,
-and the load waits for that server alone. No read times out.
+**Cause.** Second requests were earned on all reads, and nothing noted whether they helped. A copy goes to the server of its original.
 
-**Control.** `BATON_S3_HEDGES=0`.
+**Fix.** A copy counts as lost until it has won, and the next goes only for a read that is four times as late. One that is late itself is withdrawn. [The reasons](../a-slow-store-is-no-fault.md#copies).
 
-**Cause.** `Hedger::run` (connectors/store/s3/hedge.rs) earns its second requests on all reads, and never notes whether they help.
+**Test.** `a_slow_server_gets_few_copies_as_they_lose` and `copies_take_little_of_the_time_of_a_store_that_is_slow_for_all`, in `crates/connectors/src/store/s3/hedge.rs`.
 
-**Test.** `scripts/known-bugs G8`, which is expected to fail.
+**Cost.** A read that stalls twice takes 0.8 s, where it took 0.2. After copies have lost, a real stall is sat out for longer.

@@ -1,18 +1,13 @@
-# G9: a giant's reads at one slow server fill every worker's window, so a small run waits although its own servers are idle
+# G9: A giant's reads at one slow server hold up runs that never use it
 
-**State:** open. **Found by:** an independent check of 3edf4c75.
+**State:** fixed. **Found by:** an independent check of 3edf4c75.
 
-**Promise.** Journal/pacing-s3.md and `Window::admit`, "Readers that have asked for little go first"; the day's aim is three times
-a small run's time alone.
+**How it showed.** A giant's requests to one slow server filled every worker's window. A small run's reads then waited for a place, while its own servers were idle.
 
-**History.** One of the store's eight servers answers after 8 s, and the others at once. The small runs' files are all on the
-others. Each worker's window holds two of the giant's requests, as on 400 workers, where it is 5 MiB. The giant's good
-reads pass, and its bad ones stay, so soon nothing else is in any window. The seven good servers are then idle, and
-each of a small run's reads waits for a place.
+**Cause.** The window was one for all runs. A small reader passed the queue, but no room was kept for it.
 
-**Control.** The same giant and small runs, where every read of the giant takes 0.05 s.
+**Fix.** Each run that reads is sure of an equal part of the window, and of one request. [The reasons](../a-slow-store-is-no-fault.md#the-window).
 
-**Cause.** `Window` (connectors/store/s3/window.rs) is one for each bucket and worker, and a request keeps its place however long
-it is unanswered, through all its attempts. A small reader passes the queue, but no room is kept for it.
+**Test.** `tests/faults/test_slow_store.py::test_a_run_whose_reads_fill_every_window_holds_up_no_other`, and `crates/connectors/src/store/s3/window.rs`.
 
-**Test.** `scripts/known-bugs G9`, which is expected to fail.
+**Cost.** While one run's requests fill the window, those of others come on top of `BATON_S3_WINDOW`: half of it for a second run, and a third for a third.

@@ -85,8 +85,8 @@ pub use store::{
     copy::{InputCopy, read_pinned},
     folder::{block_bytes, watch_mounts},
     s3::{
-        READ_PATIENCE, ReadDelay, ReadRetries, S3Traffic, bucket_silence, limit_bucket_reads, limit_second_reads,
-        object_key, s3_client, s3_traffic, share_buckets, spare_the_network,
+        Answers, FRESH_READ_TIME, LateRead, READ_PATIENCE, ReadRetries, S3Traffic, ScanReads, bucket_silence,
+        limit_bucket_reads, limit_second_reads, object_key, s3_client, s3_traffic, share_buckets, spare_the_network,
     },
 };
 

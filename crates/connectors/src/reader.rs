@@ -14,7 +14,7 @@ use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use baton_host::{crash, while_others_compute};
 
 use crate::{
-    BATCH_ROWS, ColumnMapping, InputError, InputSpec, Split,
+    BATCH_ROWS, ColumnMapping, InputError, InputSpec, ScanReads, Split,
     error::Result,
     root::inside,
     source::{self, Decoder, Source, Wanted},
@@ -34,6 +34,7 @@ type Opening = Receiver<thread::Result<Result<Box<dyn Decoder>>>>;
 pub struct Reader {
     source: Arc<dyn Source>,
     wanted: Wanted,
+    reads: Option<ScanReads>,
     current: Option<Box<dyn Decoder>>,
     /// The piece that was begun last, and how many of its rows have been given.
     begun: Option<(Piece, usize)>,
@@ -75,6 +76,7 @@ pub fn read(
     let mut reader = Reader {
         source,
         wanted,
+        reads: ScanReads::current(),
         current: None,
         begun: None,
         repeated_rows: 0,
@@ -154,7 +156,7 @@ impl Reader {
                 let ((piece, _), wanted) = (self.begun.insert((piece, 0)), self.wanted.clone());
                 self.current = Some(match self.copy.as_ref().filter(|_| self.is_copy_used) {
                     Some(copy) => source::decode(copy::open(copy, &piece.file)?, piece, wanted)?,
-                    None => open(&*self.source, piece, wanted)?,
+                    None => ScanReads::apply(self.reads.clone(), || open(&*self.source, piece, wanted))?,
                 });
             } else {
                 return Ok(None);
@@ -168,8 +170,9 @@ impl Reader {
             && let Some(piece) = self.pieces.front().filter(|piece| piece.file.is_object()).cloned()
         {
             let (source, wanted, tag) = (self.source.clone(), self.wanted.clone(), crash::current_tag());
-            let payer = baton_sandbox::Payer::current();
-            let work = move || crash::attribute(tag, || payer.charge(|| open(&*source, &piece, wanted)));
+            let (payer, reads) = (baton_sandbox::Payer::current(), self.reads.clone());
+            let open = move || ScanReads::apply(reads, || open(&*source, &piece, wanted));
+            let work = move || crash::attribute(tag, || payer.charge(open));
             let (sender, opening) = sync_channel(0);
             let hand_over = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
             // If the system has no thread to spare, the piece is opened when its turn comes.

@@ -39,6 +39,7 @@ impl Setting<'_> {
         Start {
             revision: if self.is_newest { replan::revision(record) } else { Default::default() },
             first: head.version + 1,
+            awaits_store: true,
             new_tables: head.new_tables.clone(),
             ..describe(&lease.service, record, submission, worker_group, blocklist, identity)
         }
@@ -71,6 +72,7 @@ pub(crate) fn describe(
         epoch: record.epoch,
         fence,
         is_standby: false,
+        awaits_store: false,
         worker_group: worker_group.to_vec(),
         is_fleet_wide: worker_group.len() >= CHOOSY_FROM_WORKERS.max(service.fleet.size() / 2 + 1),
         coordinator: own_rank(service, worker_group),

@@ -54,6 +54,17 @@ pub async fn inquire(root: DataRoot<'_>, worker_group: &[Member], probe: &Probe,
     verdict
 }
 
+/// Whether some other worker, drawn at random, can do a read that is late here. It is on another machine if there is one.
+pub async fn another_can_read(root: DataRoot<'_>, probe: &Probe) -> bool {
+    let fleet = &root.inputs.fleet;
+    let mut others = fleet.known().to_vec();
+    others.retain(|member| !member.gone && member.name != fleet.me.name);
+    let draw = |member: &Member| (member.machine == fleet.me.machine, fleet.host.runtime.random());
+    let Some(other) = others.into_iter().min_by_key(draw) else { return false };
+    let answer = timeout(TIMEOUT, root.ask(&other, Question::Check { probe: probe.clone(), scope: None })).await;
+    matches!(answer, Ok(Some(Answer::Checked(Ok(())))))
+}
+
 async fn try_everywhere(root: DataRoot<'_>, probe: &Probe) -> Verdict {
     let mut members = root.inputs.fleet.known().to_vec();
     members.retain(|member| !member.gone);

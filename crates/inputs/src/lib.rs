@@ -11,7 +11,7 @@
 //! | `vote`, `tally` | asking them, and how many it takes |
 //! | `digests` | the reading that this takes, which is spread over the fleet |
 //! | `copies` | a run's own copy of a fixed input |
-//! | `inquiry` | trying a failed read on other workers. It fails the run only if none of them can do it |
+//! | `inquiry` | trying a failed or late read on other workers. It fails the run only if none of them can do it |
 //! | `outages` | the data that this worker cannot read just now |
 
 mod batches;
@@ -48,7 +48,7 @@ use crate::{
 pub use crate::{
     batches::{Arrival, Asking, holders_of_other_batches, pin_batches},
     copies::{SavedCopy, files_of_copy, make_copy},
-    inquiry::{Doubt, Verdict, inquire},
+    inquiry::{Doubt, Verdict, another_can_read, inquire},
     pin::{InputScope, Origin, Surveyed, pin_input, survey_input},
 };
 

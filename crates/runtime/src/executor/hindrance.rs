@@ -1,10 +1,10 @@
-//! Tells Loop End what this worker has long been waiting for. A deadline will end the wait, and the epoch with it. But
-//! that must leave time for what is only slow, and users should not have to guess meanwhile.
+//! Tells Loop End what this worker has long been waiting for. A deadline or a second opinion may end the wait, and the epoch
+//! with it. But that must leave time for what is only slow, and users should not have to guess meanwhile.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use baton_cluster::Fleet;
-use baton_connectors::ReadDelay;
+use baton_connectors::LateRead;
 use baton_protocol::{
     Rank,
     reasons::{Code, Reason},
@@ -70,21 +70,25 @@ impl Executor {
             .stuck_connections()
             .map(|text| Hindrance { reason: Reason::new(Code::ConnectionsStuck, text), is_pause: true });
         let reads = !self.is_prepared.peek(|it| *it) || self.plan.graph.inputs.iter().any(|input| input.is_stream);
+        let late = LateRead::of_run(self.start.crash_scope.tag).into_iter().next();
+        // If the store has answered something else meanwhile, the trouble is with that read.
+        let silence = baton_connectors::bucket_silence(&self.start.definition.data);
+        let is_served = late.as_ref().is_some_and(|read| !read.is_cut_off() && silence + LONG_SILENCE < read.age());
         pause
-            .or_else(|| reads.then(|| silent_bucket(&self.fleet, &self.start)).flatten())
-            .or_else(|| self.delayed_read())
+            .or_else(|| (reads && !is_served).then(|| silent_bucket(&self.fleet, &self.start)).flatten())
+            .or_else(|| late.map(|read| self.delayed_read(&read)))
     }
 
-    fn delayed_read(&self) -> Option<Hindrance> {
+    fn delayed_read(&self, read: &LateRead) -> Hindrance {
         let me = &self.fleet.me.name;
-        let reason = match self.read_retries.delay()? {
-            ReadDelay::Overdue(path) => Reason::new(
+        let reason = match read.error() {
+            None => Reason::new(
                 Code::ObjectStoreSilent,
-                format!("{me} gets no answer from the object store in time for `{path}`"),
+                format!("{me} gets no answer from the object store in time for `{}`", read.path),
             ),
-            ReadDelay::Failed(error) => Reason::new(Code::Retrying, format!("retrying: {me}: {}", error.summary())),
+            Some(error) => Reason::new(Code::Retrying, format!("retrying: {me}: {}", error.summary())),
         };
-        Some(Hindrance { reason, is_pause: false })
+        Hindrance { reason, is_pause: false }
     }
 
     /// Either end of a connection may be at fault, so both are named.

@@ -19,7 +19,7 @@
 //! - To other workers: `links`; and in a grid, `linger`, `relay`, `bundles`, `condense`, `hub` and `convoys`. By `whereabouts`, an empty exchange sends nothing.
 //! - Beside the loop: `succession` watches the coordinator, `allowance` keeps the run within its means, `effort` measures
 //!   the worker's pace, `handover` copies shards and splits to their next owner, and `statistics` counts rows for a better plan.
-//!   `hindrance` says what the worker has long been waiting for. `piecemeal` cuts the batches of a run that lacks room.
+//!   `hindrance` says what the worker has long been waiting for, and `late_reads` whether it is at fault. `piecemeal` cuts the batches of a run that lacks room.
 //!   `departure` says when a worker that stops or drains may leave, and `unspill` brings rows back from disk. In a `rehearsal`, a standby settles rows.
 
 mod ahead;
@@ -44,6 +44,7 @@ mod hindrance;
 mod hub;
 mod inlet;
 mod lane;
+mod late_reads;
 mod linger;
 mod links;
 mod machines;
@@ -305,6 +306,10 @@ impl Executor {
         if executor.lingering.is_some() {
             executor.spawn(executor.clone().release_lingering());
         }
+        if executor.awaits_store() {
+            executor.spawn_for(BEFORE_LOOP, executor.clone().judge_late_reads());
+            memory.begun_splits.adopt(&executor.start, &mut executor.pinned.lock().holdings);
+        }
         if !executor.start.is_tight && !executor.start.is_frugal && !executor.start.is_standby {
             executor.spawn(executor.clone().keep_unspilling());
         }
@@ -351,6 +356,7 @@ impl Executor {
     fn leave_for_next_epoch(&self) {
         if !self.over.is_cancelled() {
             self.memory.cache.begin_interlude(&self.start.run);
+            self.memory.leave_begun_splits(&self.host, self.start.fence);
         }
         self.leave();
     }
@@ -360,6 +366,7 @@ impl Executor {
         self.over.cancel();
         self.sandboxes.cancel();
         self.read_retries.end();
+        self.memory.begun_splits.release(self.start.fence);
         let was_in = self.executors.running.lock().remove(&self.start.fence).is_some();
         if was_in {
             self.executors.note_left(&self.start.run.id);

@@ -285,18 +285,24 @@ fn load((spill_buffer, rows): (Arc<SpillBuffer>, Range<usize>)) -> Option<Result
 pub(super) fn read_split(executor: &Executor, piece: Piece, columns: &[usize]) -> Feed {
     let Piece::Split(input, split) = piece else { return Box::new(std::iter::empty()) };
     let copy = executor.copies[input].as_ref().filter(|_| executor.host.runtime.may_jobs_wait()).map(|it| it.reader());
+    let (reads, finish) = executor.scan_reads((input, &split, columns), copy.is_some());
     let (mapping, input) = (&executor.start.definition.inputs[input].mapping, &executor.plan.graph.inputs[input]);
     let name = input.name.clone();
     let types = Vec::from_iter(columns.iter().map(|&column| input.schema.field(column).data_type().clone()));
     let root = executor.host.runtime.locate(&executor.start.definition.data);
     baton_connectors::share_buckets(executor.fleet.known().len());
-    let reader = baton_connectors::read(&root, &split, &input.spec, mapping, &input.schema, columns, &input.pruned_by);
+    let read = || baton_connectors::read(&root, &split, &input.spec, mapping, &input.schema, columns, &input.pruned_by);
+    let reader = baton_connectors::ScanReads::apply(Some(reads), read);
     let fault = move |error| Fault::of_read(&name, &split, error);
     match reader {
-        Ok(reader) => Box::new(reader.or_from(copy).map(move |rows| match rows {
-            Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),
-            Err(error) => Err(fault(error)),
-        })),
+        Ok(reader) => {
+            Box::new(reader.or_from(copy).chain(std::iter::once_with(finish).flat_map(|()| None)).map(move |rows| {
+                match rows {
+                    Ok(rows) => Ok(Batch::from_arrow(&rows).with_types(&types)),
+                    Err(error) => Err(fault(error)),
+                }
+            }))
+        }
         Err(error) => Box::new(std::iter::once(Err(fault(error)))),
     }
 }

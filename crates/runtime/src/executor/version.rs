@@ -146,6 +146,7 @@ impl Opened {
             *executor.pinned.lock() = Default::default();
             self.work.waves.keys().for_each(|&target| self.drop_waves(target, None));
             executor.memory.cache.end_preparation();
+            executor.memory.begun_splits.release(executor.start.fence);
             executor.is_prepared.update(|is_prepared| *is_prepared = true);
         } else {
             let mut checkpoint = carried_files::save(self, carried).await?;

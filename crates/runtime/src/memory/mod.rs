@@ -5,6 +5,7 @@
 //! are counts and guesses, so `pressure` also watches the size of the process, and sends rows to disk as it grows.
 //! If the process passes its budget all the same, `guard` stops the run or the request that has allocated the most.
 
+mod begun_splits;
 mod cache;
 mod guard;
 mod pressure;
@@ -92,6 +93,7 @@ impl Keeping {
 /// A worker's memory budget, and the rows that are counted against it.
 pub struct Memory {
     pub(crate) cache: Cache,
+    pub(crate) begun_splits: begun_splits::BegunSplits,
     pressure: Pressure,
     disk: Arc<dyn Disk>,
     /// For the whole process.
@@ -120,6 +122,7 @@ impl Memory {
         Self {
             cache: Cache::new(host, budget_bytes, table_bytes, cache_budgets),
             spilling: Notify::new(),
+            begun_splits: Default::default(),
             pressure: Pressure::new(host.runtime.clone(), budget_bytes),
             disk: host.disk.clone(),
             budget_bytes,

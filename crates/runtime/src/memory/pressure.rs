@@ -130,6 +130,7 @@ impl Memory {
     /// Makes room too, before a run is stopped. It trusts no count, so it also drops what seems too small to be worth it.
     pub(super) fn shed(&self, wanted_bytes: u64) {
         self.left_rules.lock().take();
+        self.begun_splits.forget();
         self.pressure.trim();
         self.make_room(wanted_bytes);
         if self.pressure.is_over(wanted_bytes) {
@@ -173,6 +174,6 @@ impl Memory {
             spill_buffer.move_to(spilled);
             freed_bytes += spill_buffer.bytes as u64;
         }
-        freed_bytes > 0 || self.cache.evict_one()
+        freed_bytes > 0 || self.begun_splits.forget() || self.cache.evict_one()
     }
 }

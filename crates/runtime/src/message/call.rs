@@ -236,6 +236,9 @@ pub struct Start {
     /// Whether it only prepares tables, beside that epoch of the run. No record has its fence, so it can save nothing.
     #[serde(default)]
     pub is_standby: bool,
+    /// Whether its scans wait for an object that no worker can read. A query's and a standby's give up.
+    #[serde(default)]
+    pub awaits_store: bool,
     /// By rank.
     pub worker_group: Vec<Member>,
     /// See [`Turn::is_fleet_wide`].

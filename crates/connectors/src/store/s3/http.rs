@@ -96,7 +96,7 @@ impl HttpService for Service {
         let answer = match is_read {
             true => {
                 let send_copy = || send(request.try_clone().expect("its body is no stream"));
-                overdue::answer((&self.3, &self.2), send_copy, is_final).await
+                overdue::while_vouched(&self.2, self.3.run(send_copy, || !self.2.has_yielded(), is_final)).await
             }
             false => timeout(limit, send(request)).await.ok(),
         };

@@ -2,9 +2,11 @@
 //!
 //! The endpoint, region and credentials are the worker's own, from the `AWS_*` variables or its profile. A workflow cannot set them.
 
+mod answers;
 mod credentials;
 mod hedge;
 mod http;
+mod late;
 mod object;
 mod overdue;
 mod pending;
@@ -27,14 +29,16 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-use self::{
-    credentials::NoCredentials, object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window,
-};
 pub use self::{
+    answers::Answers,
     hedge::limit_second_reads,
     http::{S3Traffic, s3_traffic},
-    retries::{READ_PATIENCE, ReadDelay, ReadRetries},
+    late::LateRead,
+    retries::{FRESH_READ_TIME, READ_PATIENCE, ReadRetries, ScanReads},
     window::{limit_bucket_reads, share_buckets, spare_the_network},
+};
+use self::{
+    credentials::NoCredentials, object::Object, refusal::Refusal, retries::Retrier, silence::Silence, window::Window,
 };
 pub(crate) use self::{
     http::client,
@@ -188,7 +192,7 @@ impl Store for Prefix {
     }
 
     fn open(&self, file: &File, tail: Range<u64>) -> Result<(Box<dyn Handle>, Bytes)> {
-        let object = Object::new(self.client()?, self.key(&file.path)?, file)?;
+        let object = Object::new(&self.bucket, self.client()?, self.key(&file.path)?, file)?;
         let tail = if tail.is_empty() { Bytes::new() } else { object.read(tail)? };
         Ok((Box::new(object), tail))
     }
@@ -244,7 +248,7 @@ impl Prefix {
 
     fn request_head(&self, path: &str) -> Result<impl Future<Output = Result<Option<ObjectMeta>>> + use<>> {
         let (store, key, path) = (self.store()?, self.key(path)?, path.to_owned());
-        let retrier = Retrier::new(self.client()?, key.as_ref(), &path);
+        let retrier = Retrier::new(self.client()?, key.as_ref(), &path, None);
         Ok(async move {
             let attempt = |()| async {
                 match store.head(&key).await {
@@ -252,7 +256,7 @@ impl Prefix {
                     found => found.map(Some).map_err(|error| request_error(&path, &error)),
                 }
             };
-            retrier.insist(|| async {}, attempt).await
+            retrier.within_epoch(retrier.insist(|| async {}, attempt, || None)).await
         })
     }
 

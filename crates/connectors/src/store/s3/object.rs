@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use object_store::{
     Error, GetOptions, ObjectStore,
     aws::AmazonS3,
@@ -15,12 +16,12 @@ use object_store::{
 use parking_lot::Mutex;
 
 use super::{
-    Bucket, Pending, first_cause, is_absent, request_error,
+    Answers, Bucket, Pending, ScanReads, first_cause, is_absent, request_error,
     retries::Retrier,
     wait,
     window::{Permit, Window},
 };
-use crate::{File, InputError, error::Result, file::Revision, store::Handle};
+use crate::{File, InputError, Probe, error::Result, file::Revision, store::Handle};
 
 /// A read that goes on from an earlier one fetches this many times as much as that did.
 const GROWTH: u64 = 8;
@@ -31,6 +32,8 @@ const NULL_VERSION: &str = "null";
 
 pub(crate) struct Object {
     pin: Arc<Pin>,
+    /// Where its requests are kept, and its name there.
+    answers: Option<(Arc<Answers>, Arc<str>)>,
     /// What has been read ahead, with its offset. The one that was used last is first.
     windows: Mutex<VecDeque<(u64, Bytes)>>,
 }
@@ -38,37 +41,34 @@ pub(crate) struct Object {
 struct Pin {
     store: Arc<AmazonS3>,
     window: Arc<Window>,
-    /// Stands for the run that has opened it.
-    reader: u64,
     retrier: Retrier,
     key: Path,
-    path: String,
-    bytes: u64,
+    file: File,
     /// A table's file has none before it is pinned.
     tag: Option<String>,
     version: Option<String>,
 }
 
 impl Object {
-    pub(super) fn new(bucket: Bucket, key: Path, file: &File) -> Result<Self> {
+    pub(super) fn new(name: &str, bucket: Bucket, key: Path, file: &File) -> Result<Self> {
         let (tag, version) = match file.revision.clone() {
             Revision::Object { tag, version } | Revision::LoggedObject { tag, version, .. } => (Some(tag), version),
             Revision::Logged { .. } => (None, None),
             _ => return Err(InputError::changed(&file.path, 0, "it was not pinned in a bucket")),
         };
-        let (store, _, window) = bucket.clone();
-        let pin = Pin {
-            store,
-            window,
-            reader: baton_host::crash::current_tag(),
-            retrier: Retrier::new(bucket, key.as_ref(), &file.path),
-            key,
-            path: file.path.clone(),
-            bytes: file.bytes,
-            tag,
-            version,
-        };
-        Ok(Self { pin: Arc::new(pin), windows: Mutex::default() })
+        let ((store, _, window), scan) = (bucket.clone(), ScanReads::current());
+        let retrier = Retrier::new(bucket, key.as_ref(), &file.path, scan.as_ref());
+        let named = |answers| (answers, format!("{:?}", (name, key.as_ref() as &str, &tag, &version)).into());
+        let answers = scan.and_then(|scan| scan.answers).map(named);
+        let pin = Pin { store, window, retrier, key, file: file.clone(), tag, version };
+        Ok(Self { pin: Arc::new(pin), answers, windows: Mutex::default() })
+    }
+
+    fn get(&self, range: Range<u64>) -> impl Future<Output = Result<Bytes>> + use<> {
+        let (pin, request) = (self.pin.clone(), || self.pin.clone().get(range.clone()));
+        let kept = self.answers.as_ref().and_then(|(answers, name)| answers.get(name, &range, request));
+        let answer = kept.map_or_else(|| request().boxed(), FutureExt::boxed);
+        async move { pin.retrier.within_epoch(answer).await }
     }
 }
 
@@ -82,8 +82,8 @@ impl Handle for Object {
             Some((start, bytes)) if range.end <= start + bytes.len() as u64 => (start, bytes),
             _ => {
                 let ahead = found.map_or(0, |(_, bytes)| MAX_WINDOW_BYTES.min(bytes.len() as u64 * GROWTH));
-                let (pin, end) = (self.pin.clone(), range.end.max(range.start + ahead).min(self.pin.bytes));
-                (range.start, wait(pin.get(range.start..end))?)
+                let end = range.end.max(range.start + ahead).min(self.pin.file.bytes);
+                (range.start, wait(self.get(range.start..end))?)
             }
         };
         windows.truncate(MAX_WINDOWS - 1);
@@ -96,7 +96,7 @@ impl Handle for Object {
     }
 
     fn request(&self, range: Range<u64>) -> Option<Pending> {
-        Some(Pending::start(self.pin.clone().get(range)))
+        Some(Pending::start(self.get(range)))
     }
 
     /// Requests overlap, so one more costs little time.
@@ -110,33 +110,34 @@ impl Pin {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let turn = || self.window.admit(self.reader, range.end - range.start);
-        self.retrier.insist(turn, |permit| self.attempt(permit, &range)).await
+        let turn = || self.window.admit(self.retrier.reader(), range.end - range.start);
+        let probe = || Some(Probe::of_range(&self.file, &range));
+        self.retrier.insist(turn, |permit| self.attempt(permit, &range), probe).await
     }
 
     /// A gateway's page can pass for another object, but not for a listing.
     async fn is_listed_unchanged(&self) -> Result<bool> {
         let options = PaginatedListOptions { delimiter: Some("/".into()), max_keys: Some(1), ..Default::default() };
         let page = self.store.list_paginated(Some(self.key.as_ref()), options).await;
-        let listed = page.map_err(|error| request_error(&self.path, &error))?.result.objects;
-        Ok(listed
-            .iter()
-            .any(|it| it.location == self.key && it.size == self.bytes && (self.tag.is_none() || it.e_tag == self.tag)))
+        let listed = page.map_err(|error| request_error(&self.file.path, &error))?.result.objects;
+        Ok(listed.iter().any(|it| {
+            it.location == self.key && it.size == self.file.bytes && (self.tag.is_none() || it.e_tag == self.tag)
+        }))
     }
 
     async fn attempt(&self, permit: Permit<'_>, range: &Range<u64>) -> Result<Bytes> {
-        let overwritten = || InputError::changed(&self.path, 0, "it has been written again");
+        let overwritten = || InputError::changed(&self.file.path, 0, "it has been written again");
         let explain = |error| match error {
             Error::NotFound { .. } if is_absent(&error) => {
-                InputError::changed(&self.path, 0, "it is no longer in the bucket")
+                InputError::changed(&self.file.path, 0, "it is no longer in the bucket")
             }
             // Some stores answer so for an object that is gone.
             Error::Precondition { .. } if first_cause(&error).to_string().ends_with("PreconditionFailed") => {
-                InputError::changed(&self.path, 0, "it has been written again, or is no longer in the bucket")
+                InputError::changed(&self.file.path, 0, "it has been written again, or is no longer in the bucket")
             }
             // It has become shorter.
             error if self.tag.is_none() && super::status(&error) == Some(416) => overwritten(),
-            error => request_error(&self.path, &error),
+            error => request_error(&self.file.path, &error),
         };
         let get = async |version| {
             let (if_match, range) = (self.tag.clone(), Some(range.clone().into()));
@@ -155,11 +156,12 @@ impl Pin {
         };
         permit.note_answer();
         // Not every store heeds `If-Match`.
-        if (self.tag.is_some() && answer.meta.e_tag != self.tag) || answer.meta.size != self.bytes {
+        if (self.tag.is_some() && answer.meta.e_tag != self.tag) || answer.meta.size != self.file.bytes {
             return Err(match self.is_listed_unchanged().await {
-                Ok(true) => {
-                    InputError::unsettled(&self.path, "the answer is not of that object; a gateway may have sent it")
-                }
+                Ok(true) => InputError::unsettled(
+                    &self.file.path,
+                    "the answer is not of that object; a gateway may have sent it",
+                ),
                 Err(outage @ InputError::Io { .. }) => outage,
                 _ => overwritten(),
             });
@@ -168,7 +170,7 @@ impl Pin {
             bytes if bytes.len() as u64 == range.end - range.start => Ok(bytes),
             _ => {
                 let cause = "the object store's answer was cut short".into();
-                Err(InputError::Io { path: self.path.clone(), cause, transient: true })
+                Err(InputError::Io { path: self.file.path.clone(), cause, transient: true })
             }
         }
     }

@@ -1,20 +1,11 @@
 //! What becomes of a read whose answer has not begun in time.
 //!
 //! It may be lost, or a busy store may be working on it. To drop it would waste that work, and a store that is a little too slow
-//! would finish nothing. So a run's first request stays for as long as the store is known to serve this worker, and one
-//! fresh copy at a time goes beside it.
+//! would finish nothing. So it stays for as long as its caller vouches for it. If it is lost, a [copy](super::hedge) overtakes it.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use tokio::{sync::watch, time::sleep};
 
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
-};
-
-use super::{hedge::Hedger, http::READ_TIMEOUT, window::Window};
+use super::{http::READ_TIMEOUT, window::Window};
 
 tokio::task_local! {
     static VOUCHED: watch::Receiver<()>;
@@ -28,63 +19,41 @@ pub(super) fn vouch_for<F: Future>(attempt: F) -> (Voucher, impl Future<Output =
     (Voucher(voucher), VOUCHED.scope(vouched, attempt))
 }
 
-/// The first answer that `is_final`, or else the last. There is none if the read is overdue and has no [`Voucher`].
-pub(super) async fn answer<F: Future>(
-    (hedger, window): (&Hedger, &Window),
-    send: impl Fn() -> F,
-    is_final: impl Fn(&F::Output) -> bool,
-) -> Option<F::Output> {
-    let (is_first, send) = (AtomicBool::new(true), &send);
-    let hedge = || {
-        let limit = if is_first.swap(false, Relaxed) { Duration::MAX } else { READ_TIMEOUT };
-        timeout(limit, send())
-    };
-    let hedged = hedger.run(hedge, || !window.has_yielded(), |answer| answer.as_ref().is_ok_and(&is_final));
-    let copies = async {
-        let mut limit = READ_TIMEOUT;
-        loop {
-            limit = limit.saturating_mul(2);
-            let next = Instant::now() + limit;
-            match timeout(limit, send()).await {
-                Ok(answer) if is_final(&answer) => return answer,
-                _ => sleep_until(next).await,
-            }
-        }
-    };
+/// There is none if the `answer` is overdue and has no [`Voucher`].
+pub(super) async fn while_vouched<F: Future>(window: &Window, answer: F) -> Option<F::Output> {
     let overdue = async {
         sleep(READ_TIMEOUT).await;
         window.note(true);
-        let mut vouched = VOUCHED.try_with(Clone::clone).ok()?;
-        tokio::select! {
-            biased;
-            _ = vouched.changed() => None,
-            answer = copies => Some(answer),
+        if let Ok(mut vouched) = VOUCHED.try_with(Clone::clone) {
+            let _ = vouched.changed().await;
         }
     };
     tokio::select! {
         biased;
-        answer = hedged => answer.ok(),
-        answer = overdue => answer,
+        () = overdue => None,
+        answer = answer => Some(answer),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::{cell::Cell, time::Duration};
 
-    use super::*;
+    use tokio::time::Instant;
+
+    use super::{super::hedge::Hedger, *};
 
     /// After how many seconds the read has ended, which request was answered, and how many were sent.
     async fn play(delays_s: [u64; 3], vouched_s: u64) -> (u64, Option<usize>, usize) {
-        let (began, sent, (hedger, window)) = (Instant::now(), Cell::new(0), Default::default());
+        let (began, sent, hedger, window) = (Instant::now(), Cell::new(0), Hedger::default(), Window::default());
         let send = || {
             let number = sent.replace(sent.get() + 1);
             async move {
-                sleep(Duration::from_secs(delays_s[number])).await;
+                sleep(Duration::from_secs(*delays_s.get(number).unwrap_or(&999))).await;
                 number
             }
         };
-        let (voucher, read) = vouch_for(answer((&hedger, &window), send, |_| true));
+        let (voucher, read) = vouch_for(while_vouched(&window, hedger.run(send, || true, |_| true)));
         tokio::spawn(async move {
             sleep(Duration::from_secs(vouched_s)).await;
             drop(voucher);
@@ -97,7 +66,8 @@ mod tests {
     async fn a_slow_request_stays_and_a_lost_one_is_overtaken_while_the_store_serves() {
         assert_eq!(play([13, 13, 13], 60).await, (13, Some(0), 2));
         assert_eq!(play([999, 1, 1], 60).await, (11, Some(1), 2));
-        assert_eq!(play([999, 25, 25], 60).await, (55, Some(2), 3));
+        assert_eq!(play([999, 5, 5], 60).await, (50, Some(2), 3), "a later copy stays for longer");
+        assert_eq!(play([999, 999, 1], 60).await, (46, Some(2), 3));
         assert_eq!(play([999, 999, 999], 20).await, (20, None, 2));
         assert_eq!(play([13, 13, 13], 0).await, (10, None, 1));
     }

@@ -42,6 +42,11 @@ impl<T> Drop for Pending<T> {
     }
 }
 
+/// Nothing here cancels it.
+pub(super) fn spawn(request: impl Future<Output = ()> + Send + 'static) {
+    RUNTIME.spawn(request);
+}
+
 pub(crate) fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
     Pending::start(request).wait()
 }

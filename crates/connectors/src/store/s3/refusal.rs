@@ -37,6 +37,11 @@ impl Refusal {
             || code.starts_with("RequestTimeout")
     }
 
+    /// Whether the store says that it is asked for too much.
+    pub fn is_throttling(&self) -> bool {
+        self.status == 429 || self.code == "SlowDown" || self.code.contains("Throttl")
+    }
+
     /// Whether it may pass, although it is taken to last if it does not within a few tries.
     pub fn is_worth_a_retry(&self) -> bool {
         self.passes() || (matches!(self.status, 400 | 409) && self.code.is_empty())

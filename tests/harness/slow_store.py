@@ -47,6 +47,9 @@ class Store:
         self.slow_prefix: str | tuple[str, ...] = ""  # Other objects cost the servers nothing.
         self.delay_s = 0.0  # Every answer is so much later, which costs the server nothing.
         self.holds: Callable[[Read], bool] = lambda read: False  # No answer for as long as this is true.
+        self.refuses: Callable[[Read], str | None] = lambda read: None  # With a 503 and this code.
+        self.listing_refusal: str | None = None
+        self.holds_listings = False
         self.queued = [0] * servers
         self._free_at = [0.0] * servers
         self._sizes: dict[str, int] = {}
@@ -54,6 +57,19 @@ class Store:
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         self.port = asyncio.run_coroutine_threadsafe(self._listen(), self._loop).result()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        async def close():
+            self._server.close()
+            for task in (others := asyncio.all_tasks() - {asyncio.current_task()}):
+                task.cancel()
+            await asyncio.gather(*others, return_exceptions=True)
+
+        asyncio.run_coroutine_threadsafe(close(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
 
     def refresh(self) -> None:
         files = sorted(it for it in self.folder.rglob("*") if it.is_file())
@@ -99,7 +115,7 @@ class Store:
                 text = f"HTTP/1.1 {status} X\r\n" + "".join(f"{name}: {value}\r\n" for name, value in head.items())
                 writer.write(text.encode() + b"\r\n" + (b"" if method == "HEAD" else body))
                 await writer.drain()
-        except (asyncio.IncompleteReadError, ConnectionError):
+        except (asyncio.IncompleteReadError, asyncio.CancelledError, ConnectionError):
             pass
         finally:
             writer.close()
@@ -109,6 +125,10 @@ class Store:
         key, query = unquote(url.path).removeprefix(f"/{BUCKET}").lstrip("/"), parse_qs(url.query)
         worker = (re.findall(r"Credential=([^/]*)", headers.get("authorization", "")) or ["?"])[0]
         if "list-type" in query:
+            while self.holds_listings and not has_gone():
+                await asyncio.sleep(0.05)
+            if self.listing_refusal:
+                return 503, {}, f"<Error><Code>{self.listing_refusal}</Code></Error>".encode()
             return 200, {}, self._listing(query.get("prefix", [""])[0], int(query.get("max-keys", [10**6])[0]))
         if key not in self._sizes:
             return 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"
@@ -121,6 +141,8 @@ class Store:
         server = zlib.crc32(f"{key}/{start // self.block}".encode()) % len(self.rates)
         read = Read(time.time(), worker, key, start, end, end >= size - 8, server)
         self.reads.append(read)
+        if code := self.refuses(read):
+            return 503, {}, f"<Error><Code>{code}</Code></Error>".encode()
         while self.holds(read) and not has_gone():
             await asyncio.sleep(0.05)
         self.queued[server] += 1
