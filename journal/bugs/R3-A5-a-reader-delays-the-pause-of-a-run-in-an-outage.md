@@ -8,6 +8,6 @@
 
 **Fix.** The record counts such writes as `notes`, which are no renewals. A worker that steps down with a reason writes again if only notes came between.
 
-**Test.** `crates/protocol/src/record.rs`: `only_the_coordinators_own_writes_show_that_it_is_alive`. The second write has no test but the original script.
+**Test.** `crates/protocol/src/record.rs`: `only_the_coordinators_own_writes_show_that_it_is_alive`. The second write has no test but the original script, which also showed that it is needed where the reader is the coordinator's own worker.
 
 **Cost.** One more number in each record. Notes by workers of 0.2.0 still count as renewals.

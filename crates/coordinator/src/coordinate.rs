@@ -352,7 +352,11 @@ pub(crate) async fn step_down(
         // A reader's note must not cost the run a whole round, in which it says that it runs.
         let current = service.registry.get(&record.run.id).await?;
         let has_only_notes = |(now, old): &(RunRecord, &RunRecord)| {
-            now.notes > old.notes && (now.renewals(), now.orders) == (old.renewals(), old.orders)
+            // A note that this worker leaves for itself counts as a renewal.
+            let is_own = now.coordinator.as_ref().is_some_and(|it| it.name == service.fleet.me.name);
+            (&now.run, &now.coordinator, now.orders) == (&old.run, &old.coordinator, old.orders)
+                && now.sequence > old.sequence
+                && (is_own || now.renewals() == old.renewals())
         };
         let noted = current.record.clone().zip(entry.record.as_ref()).filter(has_only_notes);
         let Some((noted, _)) = noted.filter(|_| reason.is_some()) else { return Ok(()) };
