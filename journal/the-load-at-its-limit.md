@@ -40,6 +40,21 @@ Figures are from one busy host with Zen 5, held to AVX2, and are of processor ti
 All together, 28 workflows on 5 million claims and 4 workers took 0.998 of their processor time (`bench/against`, three turns, equal digests). Six were 5 to 9% slower; five of those were timed again with nine turns, and
 took 0.96 to 1.01. So nothing shows at that size. TPC was not timed.
 
+## On a fleet
+
+These are 3747defe against 0.2.0, on another fleet: 24 machines with AVX-512, 192 workers and 4.8 billion claims. Each figure is one run, and the digests were equal. The hosts took up to 43% of some machines,
+and the old build may have met fresher memory, so the gain is uncertain. The faster making of rows has no part in it.
+
+| before the loop | old | new | busy seconds: old | new | packets until the first save: old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| `calibrate` | 16.8 s | 10.6 s | 1,685 | 1,106 | 1.69 million | 1.16 million |
+| `logistic`, after it | 6.0 s | 4.5 s | 595 | 561 | | |
+| `rings`, after that | 12.8 s | 13.5 s | 1,078 | 1,247 | 1.65 million | 1.33 million |
+
+In the new load of `calibrate`, 28% of all cores' time was idle, while the hosts took 30 to 43% of the last machines. Every window needs an answer from every worker, so all probably go at the pace of the slowest holder.
+**`rings` gained nothing.** Its lanes waited less for credit, 517 s against 704, but sending took 546 busy seconds against 408. The loads that ask ahead lead its profile, with 8% of all cores. There is no profile of the old build there,
+so whether asking ahead pays on those processors is open.
+
 ## Why lingering has this rule
 
 A message waits only while its worker has a job of that run before the loop, so an idle worker delays nothing, and no message waits for another. It waits for at most a 64th of the epoch's age, up to 32 ms,
