@@ -85,11 +85,12 @@ def test_after_a_death_the_larger_table_is_asked_for_while_the_joined_one_is_lat
         FETCHING.format(value="region + cents", join="JOIN", table="shops", on="s.shop = h.shop"),
     )
     s3.upload(data, bucket, "data")
-    may_go, is_asked = threading.Event(), threading.Event()
+    may_go, is_restarted, is_asked = threading.Event(), threading.Event(), threading.Event()
 
     def hold(_, path):
+        is_of_later_epoch = is_restarted.is_set()
         if "/data/s" in path and fleet.logged("an epoch begins"):
-            if "/sales/" in path and fleet.logged("what was lost is read again"):
+            if "/sales/" in path and is_of_later_epoch:
                 is_asked.set()
             may_go.wait()
 
@@ -97,8 +98,12 @@ def test_after_a_death_the_larger_table_is_asked_for_while_the_joined_one_is_lat
     with Proxy(s3) as proxy, Fleet(tmp_path, 4, members=1, **variables, **proxy.environment) as fleet:
         runs, proxy.fault = Runs(fleet, data, f"s3://{bucket}/data"), hold
         try:
-            status = fleet.wait_for_status(run := runs.submit(text), "its epoch", lambda now: now["epoch"] == 1)
-            next(worker for worker in fleet.workers if worker.name != status["coordinator"]).kill()
+            fleet.wait_for_status(run := runs.submit(text), "its epoch", lambda now: now["epoch"] == 1)
+            # Then no request is left over from the first epoch.
+            kill(fleet.workers)
+            start(fleet.workers[:1])
+            is_restarted.set()
+            start(fleet.workers[1:])
             wait_for("a request for sales", is_asked.is_set)
         finally:
             may_go.set()
