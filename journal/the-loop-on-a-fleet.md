@@ -62,6 +62,7 @@ Commit 3747defe ran against 0.2.0 on 24 machines, with 192 workers and 4.8 billi
 
 **The aim was 0.4 of the time, and it is missed by far: 0.92 to 0.97.** No column stands out any more: in each of the 14 the median worker took 12 to 14 ms. The last `Open` was mostly late by 15 to 50 ms.
 But the hosts took 32 to 53% from three machines, and one of those was last in 93% of the versions. The busiest worker of a version took 63 ms and the mean one 14, and cores were idle for 57% of the time. No fleet has run 1,000 workers since.
+No limit of the ledger was reached: each version opened at least 100 ms after the eleventh before it was complete, and saves were at most ten versions apart. The state's round took 153 ms, for three versions.
 
 ## Plans that were left at once
 
