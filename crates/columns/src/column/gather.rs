@@ -94,16 +94,10 @@ pub(crate) fn ints(values: &Ints, positions: &Ints) -> Ints {
 pub(crate) fn slots<T: ArrowNativeType>(values: &[T], positions: &Ints) -> Vec<T> {
     let used = &values[..values.len().min(positions.max().max(0) as usize + 1)];
     if simd::is_far(used.get(positions.min().max(0) as usize..).unwrap_or_default()) {
-        return with_ints!(positions, |positions| far_slots(used, positions));
+        return with_ints!(positions, |positions| simd::gather_ahead(used, positions));
     }
     simd::lookup(used, positions.len(), || positions.to_buffer())
         .unwrap_or_else(|| with_ints!(positions, |positions| simd::gather(values, positions, |at| at.wide() as u32)))
-}
-
-#[inline(never)]
-fn far_slots<T: Copy>(values: &[T], positions: &[impl Int]) -> Vec<T> {
-    let last = values.len().checked_sub(1).expect("rows are taken from at least one row");
-    simd::asking_ahead(values, positions).map(move |position| values[position.min(last)]).collect()
 }
 
 pub(crate) fn bits(values: &BooleanBuffer, positions: &Ints) -> BooleanBuffer {

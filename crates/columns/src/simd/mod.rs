@@ -23,7 +23,8 @@ mod width;
 
 use std::sync::OnceLock;
 
-pub use ahead::{ask_for, asking_ahead, is_far};
+pub(crate) use ahead::gather_ahead;
+pub use ahead::{ask_for_all, asking_ahead, is_far};
 pub(crate) use bitwise::{and, not, or};
 pub(crate) use compress::{compress, compress_bits};
 pub use cuts::{Cuts, Cutter, Fit, MOST_PART_BITS, STEP_ROWS};

@@ -68,9 +68,7 @@ impl PartsTable {
     /// Asks the memory for these places, if they may be far.
     #[inline(always)]
     pub fn ask_for(&self, places: &[u32]) {
-        if simd::is_far(&self.parts) {
-            places.iter().for_each(|&place| simd::ask_for(self.parts.as_ptr(), place as usize * self.sums));
-        }
+        simd::ask_for_all(&self.parts, places.iter().map(|&place| place as usize * self.sums));
     }
 
     /// Adds the parts of each row of a step at its place.
