@@ -12,11 +12,14 @@ use crate::{
 
 /// Those places that lie between two batches, each as the number of rows before it. They ascend.
 pub(crate) fn places(batches: &[Batch], column: usize) -> Result<Vec<usize>> {
-    let Some(first) = batches.first() else { return Ok(Vec::new()) };
-    if let Some(places) = between_single_runs(batches, column) {
-        return Ok(places);
+    if batches.is_empty() {
+        return Ok(Vec::new());
     }
-    let mut values = KeyTable::new([first.column(column).data_type()], Kernels::Fast);
+    between_single_runs(batches, column).map_or_else(|| by_a_table(batches, column), Ok)
+}
+
+fn by_a_table(batches: &[Batch], column: usize) -> Result<Vec<usize>> {
+    let mut values = KeyTable::new([batches[0].column(column).data_type()], Kernels::Fast);
     // For each batch: the rows and the values before it, and the least id that it has.
     let (mut starts, mut rows) = (Vec::new(), 0);
     for batch in batches {
@@ -54,4 +57,29 @@ fn between_single_runs(batches: &[Batch], column: usize) -> Option<Vec<usize>> {
     (heads.chunk_by(|one, next| one < next).count() <= batches.len()).then(|| heads.sort())?;
     places.push(rows);
     heads.is_sorted_by(|one, next| one < next).then_some(places)
+}
+
+#[test]
+fn single_runs_give_the_places_that_a_table_gives() {
+    use baton_columns::{Column, Ints};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    let (mut random, mut without_a_table) = (StdRng::seed_from_u64(1), 0);
+    for _ in 0..2000 {
+        // Shards have no value in common, unless there is a stray.
+        let (shards, mut values) = (random.random_range(1..4), Vec::new());
+        for (key, shard) in (0..shards).flat_map(|shard| (0..6).map(move |key| (key, shard))) {
+            values.extend(std::iter::repeat_n(key * shards + shard, random.random_range(0..4)));
+        }
+        if values.is_empty() || random.random_bool(0.3) {
+            values.insert(random.random_range(0..=values.len()), random.random_range(0..18i64));
+        }
+        let column =
+            |values: &[i64]| Column::from_ints(arrow::datatypes::DataType::Int64, Ints::new(values.to_vec()), None);
+        let batches = values.chunks(random.random_range(1..9)).map(|rows| Batch::new(vec![column(rows)], rows.len()));
+        let batches = Vec::from_iter(batches);
+        without_a_table += usize::from(between_single_runs(&batches, 0).is_some());
+        assert_eq!(places(&batches, 0).unwrap(), by_a_table(&batches, 0).unwrap(), "{values:?}");
+    }
+    assert!(without_a_table > 1000);
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::make_view;
+use baton_columns::simd;
 use baton_sandbox::{ensure_memory, ensure_memory_to_append};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -138,7 +139,10 @@ impl BytesIds {
     ) -> Vec<usize> {
         let Some(last) = self.views.len().checked_sub(1) else { return rows.collect() };
         let (ids, mask) = (&mut ids[rows.clone()], self.slots.len() - 1);
-        ids.iter_mut().zip(&hashes[rows.clone()]).for_each(|(id, &hash)| *id = self.slots[hash as usize & mask].id);
+        let homes = hashes[rows.clone()].iter().map(|&hash| hash as usize & mask);
+        simd::ask_for_all(&self.slots, homes.clone());
+        ids.iter_mut().zip(homes).for_each(|(id, home)| *id = self.slots[home].id);
+        simd::ask_for_all(&self.views, ids.iter().map(|&id| (id as usize).min(last)));
         let (mut unsettled, mut count) = (vec![0; rows.len()], 0);
         for ((&id, &view), row) in ids.iter().zip(&views[rows.clone()]).zip(rows) {
             let is_same = (u128::from_le_bytes(self.views[(id as usize).min(last)]) == view) & is_short(view);

@@ -112,6 +112,7 @@ impl IntIds {
     ) -> Vec<u32> {
         let (slots, places) = (self.slots.as_slice(), self.slots.len());
         let mut rows = simd::map(values, move |value| home(widen(value), places) as u32);
+        simd::ask_for_all(slots, rows.iter().map(|&home| home as usize));
         let mut count = 0;
         for (row, (id, &value)) in ids.iter_mut().zip(values).enumerate() {
             let slot = slots[rows[row] as usize];
