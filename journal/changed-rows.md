@@ -40,7 +40,7 @@ their epoch, and are never saved. What leaves the aggregate is a copy. Hence no 
 
 Where bytes are dear, the integers beside a frame's fixed columns go as differences from an earlier frame's (`runtime/executor/differences.rs`), if that saves two bits a value. If under a fifth have changed, only those go, with a bit for each row, and a column that has not changed takes a few bytes.
 In a grid a version may overtake the one before it, so only a frame of a version that Loop End has seen complete is sure to have arrived. Each kept frame is named by exactly one later frame, which frees it at both ends. So there are no acknowledgements,
-and the sender alone keeps within the receiver's budget. Within a machine only the sparse form is used, as a byte there costs about as much as the subtraction. A narrow run on one host keeps no frames.
+and the sender alone keeps within the receiver's budget. Within a machine only the sparse form was used at first; [now both are](large-look-ups.md). A narrow run on one host keeps no frames.
 
 ## What each part gains
 
