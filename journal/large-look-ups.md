@@ -45,7 +45,7 @@ Seconds of all four workers over 16 iterations, by `explain`. These are single r
 | GiB of the table within machines; of the sums | 1.25; 1.18 | | 0.75; 0.82 |
 
 In three turns, processor seconds were 3.6, 4.1 and 4.1 for a later iteration before, and 3.2, 3.1 and 3.1 after. Whole runs took 99, 102 and 101, and then 74, 81 and 78.
-With one lane a worker, as on the fleet, an iteration took 0.6 s of each worker. On 10 million of the generator's claims, two turns of `rings`, `contagion`, `hubs`, `reach`, `labels`, `peeling` and `ledger` showed no change beyond a noise of 10%.
+With one lane a worker, as on the fleet, an iteration took 0.6 s of each worker. On 10 million of the generator's claims, two turns of `rings`, `contagion`, `hubs`, `reach`, `labels`, `peeling` and `ledger` showed no change beyond a noise of 10%. Nor did three turns of five workflows of `bench/unseen/open`, on 5 million.
 
 ## On a fleet
 

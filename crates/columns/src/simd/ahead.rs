@@ -7,7 +7,7 @@ use super::prefetch;
 
 /// A core's own caches hold about so much.
 const NEAR_BYTES: usize = 2 << 20;
-pub(super) const ROWS_AHEAD: usize = 128;
+const ROWS_AHEAD: usize = 128;
 
 /// Whether it pays to ask ahead for positions that are spread over these slots.
 #[inline(always)]
