@@ -5,7 +5,7 @@ a lost shard, and a replay. On the day without a store, `rings` saved nothing in
 
 **The rule.** A part that any worker has is copied, and not made again. A part that would be dear to lose gets a second holder while the epoch goes on.
 
-**Nothing here has been on a fleet, and nothing was timed:** the host had four or five busy threads for each core, and the build was barely optimized. The figures are counts, from one run of each scene.
+**Nothing was timed on one host:** it had four or five busy threads for each core, and the build was barely optimized. The figures are counts, from one run of each scene.
 
 | the check's scene, on one host | 0.2.0, by the check | now |
 | --- | --- | --- |
@@ -95,6 +95,15 @@ Nothing is noted once a batch has been read without a vote, as the next coordina
 The story `thrift` kills or restarts a machine after each saved version, from the first claim on. **Progress** is a rule: the run must save again within a minute, and end.
 **Thrift** is a count: how often the living processes have together read more than the input has. It is no rule, as two cases rightly break it. A holder of columns alone may have too many splits, and a run that has lost too many workers cuts its input anew.
 `second_copies` counts the deaths after which no one scans.
+
+## On 24 machines
+
+One day without a store, over 4.8 billion claims, was stopped after about six minutes. Its build did not yet make a leaver's copies again.
+
+- `rings` ended after 167 s, which is 3.6 times its time alone. It had three epochs, and only deaths ended them. The two leavers beside it stayed for 54 and 55 s.
+- Its 5,888 second copies were complete 50 s into their epoch, and 10 s before the next death. That death still made all scan. A leaver went with it, so this is probably the case that was mended afterwards.
+- `logistic` did not end. It was queued for 94 s, and met three deaths in the 63 s after that, one of them of three machines. It had saved 43 versions of 80 after 147 s of work, of which the last 47 were beside a second `logistic`. No `calibrate` was admitted.
+- Its standbys took 16 to 20 s, or had not ended by then, where reading at once had taken 6 to 12 on the earlier day. Beside a second giant a leaver has no idle time, so the copy's time alone was spent in vain, and the takers read after all.
 
 ## What stands in the way
 
