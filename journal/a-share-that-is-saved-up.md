@@ -44,6 +44,12 @@ A cell is the median and the 99th percentile against the time alone, over eight 
 - **Judging a placement by its worst worker** gains 0.1 to 0.2, which is within what the seeds differ by.
 - **Not charging a run for the gaps that it fills** seemed only fair. But `logistic` then takes its third on top of them on every worker, though only the slowest matters.
 
+## On 24 machines
+
+One day was played with these rules, on 192 workers with 44% offered, and stopped after 420 s. It has no control on the same fleet. **It missed the aims:** small runs took 3.1 times their time alone at the median and 44 at the 99th percentile, and medium ones 4.1 and 35.
+Most of that tail came in 30 s without the catalog. But before then single runs took 11 and 27 times in one epoch, while `rings` loaded, and the log does not say why. `rings` ended in 3.6 times its time alone, and the four later giants had not ended.
+A second `logistic` passed a waiting `calibrate`, as it shared the first one's tables and so needed little room. Such a twin holds all that memory once the first has ended, which admission does not foresee.
+
 ## What stands in the way
 
 No row has all three tails under 3. An iteration of `logistic` is one long job, so on a slow machine that a medium run keeps busy it takes 2 × 3 times its time. Only work that moves within a version could help there.

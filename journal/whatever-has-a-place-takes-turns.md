@@ -39,6 +39,13 @@ If the successor needs longer, the run that was let in meanwhile goes back while
 It has runs that never end, with every kind of wait, beside one with priority. With the plain fix for A4 a run still starved: room was kept for it as if the run with priority would leave, so each that yielded was let in again at once.
 That run now counts as having passed. And a run that cannot fit beside those with priority has no room kept for it.
 
+## What an independent check found
+
+- The reason of a run that waited for tables named their maker to anyone. And all runs that prepare no table seemed to share theirs, so such a run waited for one over other data.
+- A query asked only its other workers whether a drain ends its epoch. The timeout of 30 s had hidden that, and a reader that paused now held its own worker's drain for an hour.
+- **Two loads from a slow, steady store took turns for ever.** A worker in the middle of a split asks for none, so a split that lasted longer than a turn looked like a stall, and was begun again in each turn.
+  Now a second epoch in a row without a save must stand still for 30 s before it counts as waiting, and each further one twice as long. So such a run still loses its first turn. To count the bytes that arrive would spare it that, and is not built.
+
 ## What is left
 
 - A replay begins without asking, and yields only once its record names a checkpoint. One that reads a single machine's copy of a batch never has one.

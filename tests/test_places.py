@@ -10,6 +10,7 @@ import duckdb
 import pytest
 
 from harness import Cluster, wait_for
+from harness.client import Client
 from harness.secured import SecuredCluster
 
 ROWS = 1_500_000
@@ -20,6 +21,7 @@ steps: {{total: SELECT sum(id % (100 + $iteration)) {more} AS total FROM t}}
 sinks: {{total: {{from: total}}}}
 """
 LIVE = "live: {path: 'live/{iteration}/', columns: {x: BIGINT}}"
+LONG = "SELECT id, repeat(note, 5) AS note FROM 'a.parquet' ORDER BY id"
 SLOW = "SELECT sum(levenshtein(repeat(note, 8), repeat(reverse(note) || k, 8))) FROM 'a.parquet', range(20) r(k)"
 
 
@@ -71,8 +73,7 @@ def test_a_query_that_computes_gives_way(tmp_path, data):
 
 def test_an_answer_outlasts_a_reader_that_pauses_and_keeps_no_run_waiting(tmp_path, data):
     with Cluster(tmp_path / "cluster", 2, "--memory", "512MiB", threads=1, BATON_LARGE_RUNS="1") as cluster:
-        sql = "SELECT id, repeat(note, 5) AS note FROM 'a.parquet' ORDER BY id"
-        query = cluster.stream("sql", sql, "--data", data, "--format", "csv")
+        query = cluster.stream("sql", LONG, "--data", data, "--format", "csv")
         assert query.stdout.readline() == b"id,note\n"
         paused_at = time.monotonic()
         submit(cluster, data, "short", "b")
@@ -82,6 +83,18 @@ def test_an_answer_outlasts_a_reader_that_pauses_and_keeps_no_run_waiting(tmp_pa
         time.sleep(max(0, paused_at + 40 - time.monotonic()))
         assert [int(line.split(b",")[0]) for line in query.stdout] == list(range(ROWS))
         assert query.wait() == 0
+
+
+def test_a_reader_that_pauses_holds_up_no_drain(tmp_path, data):
+    with Cluster(tmp_path / "cluster", 3, "--memory", "512MiB", threads=1) as cluster:
+        asked = cluster.nodes("worker")[0]
+        query = Client(asked["address"], 3).stream("sql", LONG, "--data", data, "--format", "csv")
+        try:
+            assert query.stdout.readline() == b"id,note\n"
+            cluster.command("drain", asked["name"])
+        finally:
+            query.kill()
+            query.wait()
 
 
 def test_a_run_keeps_its_place_when_its_coordinator_leaves(tmp_path, data):

@@ -7,6 +7,8 @@ use baton_runtime::Hindrance;
 use tokio::time::Instant;
 
 const STANDSTILL: Duration = Duration::from_secs(3);
+/// See [`Hindrances::lacks_input`].
+const SECOND_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Hindrances {
@@ -29,9 +31,15 @@ impl Hindrances {
         self.has_read_at = Some(Instant::now());
     }
 
-    /// Whether such a run only waits for an input, and its reading gets nowhere.
-    pub fn lacks_input(&mut self, saved: Version) -> bool {
-        self.worst(saved).is_some_and(|it| !it.is_pause) && self.has_read_at.is_none_or(|at| at.elapsed() >= STANDSTILL)
+    /// Whether such a run only waits for an input, after so many `earlier_epochs` that saved nothing.
+    ///
+    /// A split that comes slowly looks the same, and is begun again if the run gives way. So each such epoch doubles the time for
+    /// which reading must get nowhere, or two runs could take turns for ever.
+    pub fn lacks_input(&mut self, saved: Version, earlier_epochs: u64) -> bool {
+        let patience = earlier_epochs.checked_sub(1).map_or(STANDSTILL, |more| SECOND_PATIENCE * (1 << more.min(20)));
+        let is_hindered = self.worst(saved).is_some_and(|it| !it.is_pause);
+        let moved_at = self.has_read_at.max(self.saved.map(|(_, since)| since));
+        is_hindered && moved_at.is_some_and(|at| at.elapsed() >= patience)
     }
 
     /// Why a run that has `saved` so many versions stands still, if it does.
@@ -40,4 +48,17 @@ impl Hindrances {
         let (_, since) = self.saved.get_or_insert_with(|| (saved, Instant::now()));
         self.reported.values().min_by_key(|it| !it.is_pause).filter(|_| since.elapsed() >= STANDSTILL).cloned()
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_gives_way_in_vain_gets_ever_longer_for_a_slow_split() {
+    use baton_protocol::reasons::{Code, Reason};
+
+    let mut hindrances = Hindrances::default();
+    hindrances.note(0, Some(Hindrance { reason: Reason::new(Code::ObjectStoreSilent, "late"), is_pause: false }));
+    assert!(!hindrances.lacks_input(0, 0));
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    assert_eq!([0, 1, 2, 3, 99].map(|epochs| hindrances.lacks_input(0, epochs)), [true, true, true, false, false]);
+    hindrances.note_reading();
+    assert!(!hindrances.lacks_input(0, 0));
 }

@@ -190,7 +190,7 @@ impl Answering<'_> {
             loop {
                 sleep(HEARTBEAT_GAP).await;
                 match other == rank {
-                    true if loop_end.has_begun() && service.executors.get(fence).is_none() => {
+                    true if service.executors.get(fence).map_or(loop_end.has_begun(), |it| it.must_leave()) => {
                         return Err(RetryableFailure::Regroup);
                     }
                     true => {}

@@ -32,13 +32,15 @@ impl Wait {
         let lacks_files = loop_end.unrefreshed.lock().is_some()
             || loop_end.turns.obstacle().is_some()
             || (!loop_end.has_begun() && !loop_end.obstructed().is_empty());
+        let saved_in = record.replayed.or(record.saved).map_or(0, |saved| saved.head.epoch);
+        let earlier_epochs = lease.epoch.saturating_sub(saved_in + 1);
         if let Some(batch) = absent.filter(|batch| batch.version == record.reached_version() + 1) {
             Self::Batch(batch)
         } else if let Some(iteration) = loop_end.turns.awaited().filter(|&it| it == record.saved_version()) {
             Self::Client(iteration)
         } else if lacks_files {
             Self::Mending
-        } else if loop_end.hindrances.lock().lacks_input(record.reached_version()) {
+        } else if loop_end.hindrances.lock().lacks_input(record.reached_version(), earlier_epochs) {
             Self::Store
         } else {
             Self::Processor

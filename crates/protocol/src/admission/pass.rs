@@ -16,7 +16,7 @@ use super::{
     run::{Reservation, Run, State, Wait},
     turns::patience,
 };
-use crate::{checkpoint::RunKey, copies::Member};
+use crate::{Digest, checkpoint::RunKey, copies::Member};
 
 /// Brief runs go before a promise for so many turns.
 const TURNS_TO_GIVE_WAY: u32 = 3;
@@ -172,7 +172,11 @@ impl Scheduler {
         let prepares = |it: &Reservation| {
             it.prepared_at.is_none() && now < it.since + self.policy.turn && is_nearly_there(&it.placement)
         };
-        let mut alike = self.runs.iter().filter(|(_, run)| run.demand.tables == demand.tables);
+        // All runs whose loops read no prepared table have this digest. They can only share their input's columns.
+        let is_alike = |other: &Demand| {
+            other.tables == demand.tables && (other.data == demand.data || demand.tables != Digest::of_parts([""; 0]))
+        };
+        let mut alike = self.runs.iter().filter(|(_, run)| is_alike(&run.demand));
         let (key, _) = alike.find(|(_, run)| run.reservation().is_some_and(prepares))?;
         let [_, tables] = cache_keys(demand, placement);
         (!self.cached.contains_key(&tables)).then(|| key.id.clone())

@@ -40,7 +40,9 @@ impl Obstacle {
     pub fn describe(&self, place: usize, runs: &BTreeMap<RunKey, Run>) -> (String, Option<String>) {
         let (cause, behind) = match self {
             Self::NewScheduler => ("the queue has just moved to another worker".into(), None),
-            Self::Preparing(id) => (format!("run {id} is preparing the tables that it will share"), None),
+            Self::Preparing(id) => {
+                ("the tables that it will share are being prepared by another run".into(), Some(id.clone()))
+            }
             Self::Memory { bytes_each, workers, largest } => {
                 let mib = bytes_each.div_ceil(1 << 20);
                 let need = format!(

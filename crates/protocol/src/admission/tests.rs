@@ -24,6 +24,8 @@ struct Hall {
     /// Of the runs that are submitted.
     horizon: Horizon,
     kind: Kind,
+    /// Otherwise they go by the data.
+    tables: Option<Digest>,
     /// The most of their work that comes before the loop.
     preparing: Duration,
     /// What must hold after every step.
@@ -61,6 +63,7 @@ impl Hall {
             prepares_at_once: true,
             horizon: Horizon::LastIteration,
             kind: Kind::Run,
+            tables: None,
             preparing: Duration::from_secs(10),
             check: |_| {},
             yields: 0,
@@ -77,7 +80,7 @@ impl Hall {
         let demand = Demand {
             analyst: id[..1].into(),
             data,
-            tables: data,
+            tables: self.tables.unwrap_or(data),
             bytes,
             workers,
             work,
@@ -117,6 +120,12 @@ impl Hall {
 
     fn place(&self, id: &str) -> Place {
         self.scheduler.queue(Some(id)).next().unwrap()
+    }
+
+    /// The words must not name the other, as not everyone may know of it.
+    fn waits_for_tables(&self, id: &str, other: &str) -> bool {
+        let Place { reason, behind, .. } = self.place(id);
+        reason.ends_with("prepared by another run") && behind.as_deref() == Some(other)
     }
 
     fn end(&mut self, id: &str) {
@@ -208,7 +217,7 @@ fn runs_over_the_same_data_share_a_team_and_one_of_them_prepares() {
     (hall.prepares_at_once, hall.preparing) = (false, Duration::MAX);
     hall.submit("a", 1, 200, 5);
     hall.submit("b", 1, 200, 5);
-    assert!(hall.scheduler.queue(None).next().unwrap().reason.contains("run a is preparing"));
+    assert!(hall.waits_for_tables("b", "a"));
     hall.prepares_at_once = true;
     hall.wait(1);
     assert_eq!(hall.worker_group("a"), hall.worker_group("b"), "twice 200 MiB fit, as the tables count once");
@@ -529,7 +538,7 @@ fn runs_share_their_tables_although_a_worker_has_returned_between_them() {
     hall.submit("a", 1, 200, 20);
     hall.absent.clear();
     hall.submit("b", 1, 200, 20);
-    assert!(hall.scheduler.queue(None).next().unwrap().reason.contains("run a is preparing"));
+    assert!(hall.waits_for_tables("b", "a"));
     hall.prepares_at_once = true;
     hall.wait(1);
     assert_eq!(hall.running(), "a b");
@@ -792,4 +801,12 @@ fn a_giant_does_not_pass_a_shorter_run() {
     (giant.workers, giant.work.iterations) = (5000, 50);
     hall.wait(1);
     assert_eq!(hall.queue(), "b giant");
+}
+
+#[test]
+fn runs_that_prepare_no_table_wait_for_each_other_only_over_the_same_data() {
+    let mut hall = Hall::new(2);
+    (hall.prepares_at_once, hall.tables) = (false, Some(Digest::of_parts([""; 0])));
+    [("a", 1), ("b", 2), ("c", 1)].into_iter().for_each(|(id, data)| hall.submit(id, data, 10, 2));
+    assert!(hall.running() == "a b" && hall.waits_for_tables("c", "a"));
 }
