@@ -909,7 +909,7 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 
 ## At 3edf4c75, and while those were fixed
 
-Independent checks tried to break the fixes: [delivery](attempts-R3-delivery.md), [functions](attempts-R3-functions.md), [kept work](attempts-R3-kept-work.md), [lakes](attempts-R3-lakes.md), [leaving](attempts-R3-leaving.md), [models](attempts-R3-models.md), [names](attempts-R3-names.md), [upgrade and rights](attempts-R3-upgrade-and-rights.md), [the changes for speed](attempts-R3-the-changes-for-speed.md).
+Independent checks tried to break the fixes: [copies, stores and turns](attempts-R3-copies-stores-and-turns.md), [delivery](attempts-R3-delivery.md), [functions](attempts-R3-functions.md), [kept work](attempts-R3-kept-work.md), [lakes](attempts-R3-lakes.md), [leaving](attempts-R3-leaving.md), [models](attempts-R3-models.md), [names](attempts-R3-names.md), [upgrade and rights](attempts-R3-upgrade-and-rights.md), [the changes for speed](attempts-R3-the-changes-for-speed.md).
 
 | what happened | state |
 | --- | --- |
