@@ -85,7 +85,8 @@ impl Scheduler {
     /// had its turn, and of equals the one that has sat longest. Those that have overstayed are still asked, but no longer counted on.
     pub(super) fn ask_to_yield(&mut self, now: Duration, key: &RunKey, placement: &[String], occupancy: &Occupancy) {
         let (waiting, turn) = (&self.runs[key].demand, self.policy.turn);
-        let is_brief = waiting.on(occupancy.fleet).is_brief;
+        // One that has had a turn has belied its guess.
+        let is_brief = self.runs[key].epoch == 1 && waiting.on(occupancy.fleet).is_brief;
         let admitted = self.runs.iter().filter_map(|(key, run)| Some((key, &run.demand, run.reservation()?)));
         let may_yield = admitted.filter(|(_, demand, _)| waiting.has_priority || !demand.has_priority);
         let (overstayed, others): (Vec<_>, Vec<_>) = may_yield.partition(|(.., it)| it.has_overstayed(now, turn));

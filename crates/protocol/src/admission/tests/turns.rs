@@ -56,6 +56,16 @@ fn a_run_that_was_taken_for_brief_does_not_pass_the_one_that_it_makes_way_for() 
 }
 
 #[test]
+fn a_run_that_has_had_a_turn_cuts_no_other_turn_short() {
+    let mut hall = Hall::new(2);
+    hall.preparing = Duration::from_secs(2 * 20);
+    hall.submit("a", 1, 200, 2);
+    hall.submit_brief("b", 2);
+    hall.runs.get_mut("b").unwrap().0.epoch = 2;
+    assert_eq!(wait_for(&mut hall, "b", 300).unwrap() / 10, 8);
+}
+
+#[test]
 fn a_run_that_found_its_tables_has_the_turn_of_one_that_made_them() {
     let mut hall = Hall::new(2);
     hall.preparing = Duration::from_secs(2 * 20);
