@@ -21,6 +21,9 @@ A read gave up after a minute, or after 20 s if a listing got no answer either, 
 Now a run's scan gives up only if the store *refuses* a listing. `SlowDown` is no refusal, and neither is silence. After 10 s the worker has another machine read the very same range (`runtime/executor/late_reads.rs`).
 If that succeeds, and the read is still late after a fresh request has had its chance, the worker reports itself. That takes 20 s if it hears nothing at all, and otherwise a minute, as before.
 
+An independent check found that a worker which is cut off from a store that needs 12 s for a read was never left out, as the other machine gives up after 10 s. A worker that hears nothing at all now has only one byte read.
+**Still open:** a worker that hears the store, but alone cannot read one object, keeps its run waiting for as long as others need over 10 s for that range.
+
 | option | verdict |
 | --- | --- |
 | The coordinator asks, as first designed | A new message and a new loop, and the worker must still be told to note its outage. |

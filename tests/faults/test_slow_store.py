@@ -84,6 +84,29 @@ def test_a_worker_that_alone_cannot_read_an_object_is_left_out(fault, store, tmp
         assert unlucky not in fleet.status(run)["workers"] and fleet.logged("though another worker can read it")
 
 
+def test_a_worker_that_is_cut_off_from_a_slow_store_is_left_out(store, tmp_path):
+    """No read of rows ends until then, so the proof cannot be one."""
+
+    def is_long(read):
+        return of_rows(read) and read.end - read.start > 1
+
+    def cut(read):
+        other.holds_listings |= of_rows(read)
+        return other.holds_listings
+
+    with Store(tmp_path / "lake") as other:
+        fleet = Fleet(tmp_path, 4, members=1, threads=1, BATON_SPLIT_BYTES="320KiB")
+        unlucky, store.holds, other.holds = fleet.workers[2], is_long, cut
+        for worker in fleet.workers:
+            worker.variables = (other if worker is unlucky else store).environment(worker.name)
+        with fleet:
+            run = begin(fleet)
+            wait_for("the proof", lambda: fleet.logged("though another worker can read it"))
+            store.holds = lambda read: False
+            assert column(fleet, run, "total", "cents") == TOTALS
+            assert unlucky.name not in fleet.status(run)["workers"]
+
+
 @pytest.mark.parametrize("fault", ["silent", "overloaded"])
 def test_a_store_that_serves_nobody_for_a_while_ends_no_epoch(fault, store, tmp_path):
     """Not even a listing is answered."""

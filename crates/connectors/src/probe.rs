@@ -47,6 +47,11 @@ impl Probe {
         Self { file: file.clone(), offset: range.start, late_bytes: Some(range.end - range.start) }
     }
 
+    /// For only the first byte, which even a slow store gives soon.
+    pub fn shortened(self) -> Self {
+        Self { late_bytes: None, ..self }
+    }
+
     /// The file's path in the data root.
     pub fn path(&self) -> &str {
         &self.file.path

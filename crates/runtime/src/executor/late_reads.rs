@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use baton_connectors::{FRESH_READ_TIME, LateRead, ScanReads, Split};
+use baton_connectors::{FRESH_READ_TIME, LateRead, Probe, ScanReads, Split};
 use baton_inputs::another_can_read;
 use tokio::time::{Instant, sleep};
 
@@ -49,7 +49,7 @@ impl Executor {
             let late = LateRead::of_run(self.start.crash_scope.tag).into_iter();
             let mut due = late.filter(|read| read.age() >= ASKING_GAP);
             // Only the read itself may keep its note alive.
-            let Some((probe, read)) = due.find_map(|read| Some((read.probe.clone()?, Arc::downgrade(&read)))) else {
+            let Some((probe, read)) = due.find_map(|read| Some((question(&read)?, Arc::downgrade(&read)))) else {
                 continue;
             };
             drop(due);
@@ -72,4 +72,10 @@ impl Executor {
             }
         }
     }
+}
+
+/// What another worker is to try. If nothing at all is answered here, any answer there is proof, and a slow store might
+/// not give the whole range in time.
+fn question(read: &LateRead) -> Option<Probe> {
+    read.probe.clone().map(|probe| if read.is_cut_off() { probe.shortened() } else { probe })
 }
