@@ -111,3 +111,21 @@ def test_a_quotient_by_nullif_of_a_float_keeps_its_fraction(cluster, tmp_path):
 @pytest.mark.parametrize("call", ["array_to_string(['a', 'b'], NULL)", "regexp_extract('abc', '(a)', NULL)"])
 def test_a_constant_separator_or_group_is_not_null(tmp_path, call):
     assert "is NULL" in refusal(*write(tmp_path, {"t.csv": "a\n1\n"}, f"SELECT {call} AS v FROM t"))
+
+
+def test_epoch_is_a_time_and_infinity_is_no_finite_one(cluster, tmp_path):
+    conditions = [
+        "CAST(zero AS DATE) = DATE '1970-01-01' AND epoch(CAST(zero AS TIMESTAMP)) = 0",
+        "epoch(TRY_CAST(zero AS TIMESTAMPTZ)) = 0",
+        "year(TRY_CAST(never AS DATE)) IS NULL AND epoch(TRY_CAST(never AS TIMESTAMP)) IS NULL",
+    ]
+    assert_all_true(cluster, tmp_path, {"zero": [" Epoch"], "never": ["infinity"]}, conditions)
+
+
+def test_bytes_have_their_escapes_without_a_written_cast(cluster, tmp_path):
+    conditions = [
+        r"b = 'a\xFF' AND b IN ('x', 'a\xFF') AND b <> 'a'",
+        r"CASE WHEN b = 'x' THEN b ELSE '\x00' END = CAST('\x00' AS BLOB)",
+        r"array_to_string([b, b], ',') = 'a\xFF,a\xFF'",
+    ]
+    assert_all_true(cluster, tmp_path, {"b": [b"a\xff"]}, conditions)

@@ -18,8 +18,8 @@ HAS_NAN = "LIKE '%nan%'"
 IS_HUGE = "bool_or(NOT abs(#0) < 1e4 OR NOT abs(#1) < 1e4) OVER ()"
 
 READ_TOO = r"'on|off|tr| true |20240229|.*(t23|T230000|:60| \+02:00| PM)| 2024-02-29 |0[xb].*|-?\.5|\+.*'"
-# A year that has not four digits, spaces in a date, and `PM`, which DuckDB takes for a zone.
-ODD_TIMES = r"'(?i)(\d\d|\d{5})-\d\d-\d\d|.*BC.*|2024 02 29|.* PM'"
+# An infinity, a year that has not four digits, spaces in a date, and `PM`, which DuckDB takes for a zone.
+ODD_TIMES = r"'(?i)-?inf.*|(\d\d|\d{5})-\d\d-\d\d|.*BC.*|2024 02 29|.* PM'"
 
 DIFFERENCES = [
     # Numbers. A constant with a point is a DOUBLE, and so is what DuckDB would compute in 32 bits.

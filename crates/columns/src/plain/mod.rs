@@ -105,7 +105,7 @@ impl Call<'_> {
         let is_try = matches!(self.function, Function::TryCast);
         let makes_a_date = is_cast && matches!(self.data_type, DataType::Timestamp(..) | DataType::Date32);
         if makes_a_date && arguments[0].data_type() == DataType::Utf8 {
-            if let Some(times) = self.read_named_times(&arguments[0].to_array(rows)?)? {
+            if let Some(times) = self.read_epochs(&arguments[0].to_array(rows)?)? {
                 return Ok(times.into());
             }
             let keeps_zone = matches!(self.data_type, DataType::Timestamp(_, Some(_)));

@@ -1,13 +1,12 @@
-//! Casts of texts that Arrow does not read: a fraction for an integer, and the words for a date or a time.
-
-use std::sync::Arc;
+//! Casts of texts that Arrow does not read: a fraction for an integer, and `epoch` for a date or a time.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Int64Array},
+    array::{Array, ArrayRef, AsArray, BooleanArray},
     compute::{cast, filter, is_not_null, is_null, kernels::zip::zip, nullif},
     datatypes::DataType,
 };
 use baton_expr::{EvalError, Expr, ExprKind};
+use datafusion_common::ScalarValue;
 
 use super::{Call, Function};
 
@@ -43,27 +42,16 @@ impl Call<'_> {
         Ok(zip(&is_integer, &integers, &self.convert(&Function::Cast, &whole, self.data_type)?)?)
     }
 
-    /// A cast to dates or timestamps, if any of the texts is a word for one. An infinity is the end of the type, as in DuckDB's files.
-    pub(super) fn read_named_times(&self, texts: &ArrayRef) -> Result<Option<ArrayRef>, EvalError> {
+    /// A cast to dates or timestamps, if any of the texts is `epoch`. `infinity` is not read, as functions would take it for a finite time.
+    pub(super) fn read_epochs(&self, texts: &ArrayRef) -> Result<Option<ArrayRef>, EvalError> {
+        let is_epoch = |text: Option<&str>| text.is_some_and(|text| text.trim_ascii().eq_ignore_ascii_case("epoch"));
         let written = texts.as_string::<i32>();
-        if !written.iter().flatten().any(|text| sign_of(text).is_some()) {
+        if !written.iter().any(is_epoch) {
             return Ok(None);
         }
-        let most = if *self.data_type == DataType::Date32 { i32::MAX.into() } else { i64::MAX };
-        let named: ArrayRef = Arc::new(Int64Array::from_iter(written.iter().map(|text| Some(sign_of(text?)? * most))));
-        let counts = cast(&named, &if most == i64::MAX { DataType::Int64 } else { DataType::Int32 })?;
-        let times =
-            arrow::array::make_array(counts.to_data().into_builder().data_type(self.data_type.clone()).build()?);
-        let is_named = is_not_null(&named)?;
-        Ok(Some(zip(&is_named, &times, &self.convert(self.function, &nullif(texts, &is_named)?, self.data_type)?)?))
+        let are_epochs = BooleanArray::from(Vec::from_iter(written.iter().map(is_epoch)));
+        let zeros = ScalarValue::new_zero(self.data_type)?.to_array_of_size(texts.len())?;
+        let others = self.convert(self.function, &nullif(texts, &are_epochs)?, self.data_type)?;
+        Ok(Some(zip(&are_epochs, &zeros, &others)?))
     }
-}
-
-#[inline]
-fn sign_of(text: &str) -> Option<i64> {
-    let word = Some(text).filter(|it| !it.starts_with(|it: char| it.is_ascii_digit()))?.trim_ascii();
-    let (sign, word) = word.strip_prefix('-').map_or((1, word), |word| (-1, word));
-    let (_, size) =
-        [("inf", 1), ("infinity", 1), ("epoch", 0)].into_iter().find(|it| it.0.eq_ignore_ascii_case(word))?;
-    Some(sign * size)
 }

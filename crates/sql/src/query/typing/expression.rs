@@ -327,6 +327,12 @@ fn prepare(outline: &mut Expr, operands: &mut [Operand], schema: &DFSchema) -> R
         (Expr::ScalarFunction(call), all) if matches!(call.name(), "concat" | "concat_ws") => {
             all.iter_mut().for_each(|value| escape_bytes(value, &DataType::Utf8, false));
         }
+        (Expr::ScalarFunction(call), [list, ..])
+            if call.name() == "array_to_string" && *item_type(&list.data_type) == DataType::Binary =>
+        {
+            let texts = with_leaves(&list.data_type, |_| DataType::Utf8);
+            escape_bytes(list, &texts, false);
+        }
         (Expr::ScalarFunction(call), [value, model]) if call.name().ends_with("cast_to_type") => {
             round_for_cast(value, &model.data_type);
         }
@@ -377,7 +383,7 @@ fn make_room_for_default(value: &mut Operand, default: &mut Operand, schema: &DF
 }
 
 /// Where coercion makes such a cast, as for a pattern, the bytes are UTF-8.
-fn escape_bytes(value: &mut Operand, to: &DataType, is_try: bool) {
+pub(super) fn escape_bytes(value: &mut Operand, to: &DataType, is_try: bool) {
     let wanted = partly_cast(&value.data_type, &baton_types::in_plan(to), is_try, kernels::needs_escapes);
     let is_plain = value.text().is_some_and(|text| !text.contains('\\'));
     if wanted != value.data_type && !is_plain {

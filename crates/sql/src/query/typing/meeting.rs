@@ -7,7 +7,7 @@ use datafusion_common::{DFSchema, Result, ScalarValue};
 use datafusion_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
 
 use super::{
-    expression::typed,
+    expression::{escape_bytes, typed},
     fractions::{compare_exactly, make_fractions_exact},
     items::Items,
     operand::{Operand, decimal, item_type},
@@ -36,6 +36,12 @@ pub fn meet(values: &mut [&mut Operand], meeting: Meeting, schema: &DFSchema) ->
         Meeting::FromFirst => zones::follow_first(values),
     }
     order_fields(values);
+    if has(values, |it| it.data_type == DataType::Binary) {
+        values
+            .iter_mut()
+            .filter(|it| it.text().is_some())
+            .for_each(|text| escape_bytes(text, &DataType::Binary, false));
+    }
     let Some(number) = values.iter().map(|it| it.data_type.clone()).find(DataType::is_numeric) else {
         make_fractions_exact(values, schema)?;
         make_decimals_floats(values);
