@@ -21,4 +21,6 @@ Under the same leader that is one comparison of offsets. Under another, the brok
 
 **Test.** `tests/destinations/test_histories.py::test_a_partition_of_rows_goes_back_and_that_of_the_marks_does_not`. It expected `redeliver` to mend this, which would have repeated what was left. It now follows the advice, and also covers a refilled partition and a restart without a loss.
 
+An independent check then found that 3,000 partitions got no version, as their offsets passed the broker's limit for one batch. They now go 256 at a time (`test_the_offsets_of_many_partitions_do_not_fit_one_batch`).
+
 **Cost.** One more client for each topic, four more round trips for a commit and two for a look, and an offset for each partition in each commit. Not timed. The ends count others' messages too, so a loss of only those, from before the run's last commit, makes it wait as well.

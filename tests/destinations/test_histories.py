@@ -6,8 +6,10 @@ import shutil
 
 import pytest
 
-from harness import wait_for
+from harness import Cluster, wait_for
 from harness.command import TIMEOUT_S
+from harness.kafka import Kafka
+from harness.small_runs import SmallRuns
 from kafka.test_sinks import group_of, read, set_mark
 from test_postgres import wait_for_reason
 
@@ -172,3 +174,11 @@ def test_a_partition_of_rows_goes_back_and_that_of_the_marks_does_not(partitions
         scene.await_delivery()
         found = sorted(version for of, version in scene.destination.rows() if of == run)
         assert found == list(range(1, scene.version + 1))
+
+
+def test_the_offsets_of_many_partitions_do_not_fit_one_batch(tmp_path):
+    with Kafka(tmp_path / "broker", settings=["log.index.size.max.bytes=4096", "message.max.bytes=140000"]) as broker:
+        sink = {"from": "r", "kafka": {"connection": "bus", "topic": broker.create(520, "t" * 234), "key": ["id"]}}
+        with Cluster(tmp_path / "cluster", 2, threads=1, BATON_KAFKA_BUS=broker.address) as cluster:
+            run = SmallRuns(cluster, tmp_path).submit({"steps": {"r": "SELECT 1 AS id"}, "sinks": {"out": sink}})
+            wait_for("the delivery", lambda: cluster.status(run)["deliveries"][0]["version"])

@@ -249,7 +249,11 @@ impl Clients {
 
     /// Adds the mark to the transaction, and gives the broker that has taken it.
     fn propose(&self, next: &Mark) -> Result<i32, ProducerError> {
-        self.producer.send_offsets(&self.group, &witnesses::offsets(&self.topics, next, &self.ends))
+        /// A broker writes the offsets of one request as one batch, whose size has a limit.
+        const OFFSETS_AT_ONCE: usize = 256;
+        let offsets = witnesses::offsets(&self.topics, next, &self.ends);
+        // The mark comes last.
+        offsets.chunks(OFFSETS_AT_ONCE).try_fold(0, |_, some| self.producer.send_offsets(&self.group, some))
     }
 
     /// Commits unless the mark has changed since it was read, and then reads it until it shows that. Gives when it was last asked for,
