@@ -34,6 +34,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [following-a-run](following-a-run.md): The client keeps the position, and its files' names are the record.
 - [one-way-to-leave](one-way-to-leave.md): A stop is a drain with a deadline, which survivors finish.
 - [work-belongs-to-the-run](work-belongs-to-the-run.md): What an epoch's end may no longer undo, and the design for the rest.
+- [copies-in-place-of-work](copies-in-place-of-work.md): Splits, shards and a replay's progress are copied when a group changes, and not made again.
+- [a-slow-store-is-no-fault](a-slow-store-is-no-fault.md): A late read is waited for, hedges must win, each run has a part of the window, and reads outlive their epoch.
 
 ## The catalog
 
@@ -136,12 +138,18 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [spilling](spilling.md): Rows at rest spill, and operators do not; the process's real size decides when.
 - [allocator](allocator.md): mimalloc, with small pages, and with the last block freed used first.
 - [local-cluster](local-cluster.md): A cluster on one host starts without polling, and leaves no process behind.
+- [less-for-each-worker](less-for-each-worker.md): Passes in the same versions, longer batches and an earlier Bloom filter.
+- [large-look-ups](large-look-ups.md): Gathers, scatters and probes that no cache holds ask ahead, and fixed keys cost less to learn.
 
 ## Many machines, many analysts
 
 - [mesh-or-grid](mesh-or-grid.md): From 48 workers on, markers and quiet channels go through a grid.
 - [small-exchanges](small-exchanges.md): A few rows for each of hundreds of workers are cut into batches in two steps, by the grid's relays.
 - [narrow-ways](narrow-ways.md): An exchange with few rows takes few columns of the grid, and the oldest version gets the thread.
+- [the-load-at-its-limit](the-load-at-its-limit.md): Fuller packets, a head start that decodes, and ids that take no memory.
+- [the-loop-on-a-fleet](the-loop-on-a-fleet.md): Relays take turns, a machine's markers cross in one packet, and fewer plans are left at once.
+- [a-share-that-is-saved-up](a-share-that-is-saved-up.md): No run is narrowed, and a giant's share of a thread grows while it waits.
+- [whatever-has-a-place-takes-turns](whatever-has-a-place-takes-turns.md): Coordinators say what they wait for, and queries, replays and idle runs yield.
 - [empty-exchanges](empty-exchanges.md): An exchange that all know to be empty sends nothing, and the edges of a stage share their relays.
 - [a-head-start-for-the-load](a-head-start-for-the-load.md): The first splits are fetched while the joined tables are built. More reads in flight would not help.
 - [what-slow-machines-get](what-slow-machines-get.md): Splits are dealt by what the last run has found, and a wide run seldom moves any.
@@ -215,6 +223,8 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [why-the-promises-hold](why-the-promises-hold.md): The argument and the tests for each guarantee.
 - [what-the-fixes-cost](what-the-fixes-cost.md): Runs, forks and backups, timed before and after the fixes since a42355aa.
 - [what-the-fixes-after-0.2.0-cost](what-the-fixes-after-0.2.0-cost.md): The main job, delivery and the changed functions, timed before and after.
+- [taking-back-what-the-fixes-cost](taking-back-what-the-fixes-cost.md): `arg_max`, lists and casts of texts are made fast again.
+- [other-jobs-after-the-speed-work](other-jobs-after-the-speed-work.md): Tiny runs, queries, unseen workflows and TPC, in turns with 0.2.0.
 - [promises](promises.md): Every promise as one checkable statement, with its state and its evidence.
 - [simulator](simulator.md): The real worker on simulated machines: what that found, and the planted bugs.
 - [failures-by-chance](failures-by-chance.md): Rounds under load and random stops show a rare failure's cause, which is as often Baton's as the test's.
@@ -234,6 +244,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside what the hardware could do.
+- [the-main-job-without-a-store](the-main-job-without-a-store.md): The same table on synthetic claims, before and after the work on speed, and three days.
 - [the-whole-day](the-whole-day.md): The bad day on 400 workers, before and after the mends. Both missed every aim: the fleet waits for its store.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.
