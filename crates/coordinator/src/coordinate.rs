@@ -131,6 +131,9 @@ pub(crate) async fn coordinate(
             let Some(placement) = &placement else { return Ok(()) };
             reservation = Some(Arc::new(Reservation::keep(&service.fleet, &record, &demand, placement.clone())));
         }
+        if let Some(placement) = &placement {
+            record.narrowed_to = demand.width_in_a_crowd(&service.fleet.known()).filter(|&it| it == placement.len());
+        }
         let target = course.target();
         let names = placement.as_ref().or(target.as_ref().map(|it| &it.workers)).unwrap_or(&record.workers);
         let mut width = Width::of(&service.fleet, &record, &submission);

@@ -69,7 +69,8 @@ impl Width {
         let (homes, to_fit) =
             (layout.homes.len(), (demand.bytes / 2).max(submission.footprint_bytes) / fleet.me.table_bytes.max(1));
         let spare = if may_spare { homes.saturating_sub((homes - homes / 4).max(to_fit as usize + 1)) } else { 0 };
-        Self::new(demand.workers.min(MAX_RUN_WORKERS), (homes, spare), fleet.size())
+        let asks = record.workers_wanted(demand.workers, fleet.host.now_ms());
+        Self::new(asks.min(MAX_RUN_WORKERS), (homes, spare), fleet.size())
     }
 
     pub fn exactly(workers: usize) -> Self {

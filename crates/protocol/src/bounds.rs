@@ -181,6 +181,7 @@ mod tests {
             refreshes: Some(file),
             held: false,
             has_priority: true,
+            narrowed_to: Some(usize::MAX),
             halt: Some(Halt::Quarantine(full())),
             usage: Usage {
                 time: std::time::Duration::MAX,

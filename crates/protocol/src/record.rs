@@ -34,6 +34,8 @@ use crate::{
 };
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+/// A run that was narrowed was expected to end long before this. After it the run may grow, if that repays.
+const NARROWED_MS: u64 = 120_000;
 
 /// See the module.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,9 @@ pub struct RunRecord {
     pub workers: Vec<String>,
     /// Whether it has been admitted, and has not given its turn up since.
     pub has_reservation: bool,
+    /// How many workers it was admitted on, if a crowded fleet has given it fewer than it asks for.
+    #[serde(default)]
+    pub narrowed_to: Option<usize>,
     /// Where its shards are.
     pub layout: Layout,
     /// What is saved.
@@ -260,6 +265,7 @@ impl RunRecord {
             coordinator: None,
             workers: Vec::new(),
             has_reservation: false,
+            narrowed_to: None,
             layout: Layout::default(),
             saved: None,
             oldest: None,
@@ -372,6 +378,12 @@ impl RunRecord {
     /// once, as someone waits to read, and queues only after it has got somewhere.
     pub fn needs_admission(&self) -> bool {
         !self.has_reservation && if self.missing.is_some() { self.replayed.is_some() } else { !self.is_stopped() }
+    }
+
+    /// How many workers it should have now, if it `asks` for so many.
+    pub fn workers_wanted(&self, asks: usize, now_ms: u64) -> usize {
+        let is_young = self.began_at_ms.is_none_or(|began_ms| now_ms < began_ms + NARROWED_MS);
+        self.narrowed_to.filter(|_| is_young).unwrap_or(asks)
     }
 
     /// Ends the epoch, so that another run can have its memory.

@@ -608,3 +608,8 @@ fn a_standby_that_fails_or_whose_coordinator_is_deposed_harms_no_run() {
 fn a_fork_outlasts_the_checkpoint_that_it_began_with() {
     check("racing_fork", 12, ("forks of a run that saved meanwhile", 6));
 }
+
+#[test]
+fn a_crowded_fleet_narrows_a_run_which_stays_so_through_a_failure() {
+    check("crowded_fleet", 3, ("narrowed runs that outlived a machine", 1));
+}

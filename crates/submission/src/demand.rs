@@ -34,6 +34,7 @@ pub(crate) fn demand(request: &Submit, summary: &Summary, tuning: &Tuning, membe
         work: summary.work,
         has_priority: false,
         measured_bytes: None,
+        may_narrow: request.workers.is_none(),
         kind: Kind::Run,
     };
     suited_to(members, request, demand)
@@ -51,6 +52,7 @@ pub fn guess(request: &Submit, definition: &Definition, tuning: &Tuning, members
         work: Work { preparing: Duration::from_nanos(rows.saturating_mul(PREPARING_NS)), ..Work::default() },
         has_priority: false,
         measured_bytes: None,
+        may_narrow: request.workers.is_none(),
         kind: Kind::Run,
     };
     suited_to(members, request, demand)

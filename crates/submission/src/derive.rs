@@ -181,7 +181,7 @@ impl Basis<'_> {
         }
         if derived.rows == *rows {
             // Only as many workers find all that their parent's have prepared.
-            derived.demand.workers = demand.workers;
+            (derived.demand.workers, derived.demand.may_narrow) = (demand.workers, demand.may_narrow);
         }
     }
 }
@@ -300,6 +300,7 @@ sinks: {out: {from: s}}
                 work,
                 has_priority: false,
                 measured_bytes: None,
+                may_narrow: false,
                 kind: Default::default(),
             },
             footprint_bytes: 0,

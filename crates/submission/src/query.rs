@@ -65,6 +65,7 @@ impl Submission {
         let mut demand = demand::demand(request, &summary, tuning, &inputs.fleet.known());
         // Queries that prepare no table would all seem to share theirs, and wait for each other.
         (demand.tables, demand.kind) = (demand.tables.then(demand.data), baton_protocol::admission::Kind::Query);
+        demand.may_narrow = false;
         let read = definition.inputs.iter().zip(&summary.inputs_read).filter(|(_, is_read)| **is_read);
         let page = summary.first_rows.as_ref().filter(|_| definition.is_offset_pruned).map(|(_, rows)| rows.end);
         let rows = read.map(|(input, _)| input.rows).sum::<u64>().min(page.unwrap_or(u64::MAX));

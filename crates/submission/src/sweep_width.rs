@@ -34,7 +34,7 @@ impl Submission {
             least_width: DURABLE_COPIES.max(to_fit as usize),
             usual_width: self.demand.workers,
         };
-        self.demand.workers = sweep.width(workers);
+        (self.demand.workers, self.demand.may_narrow) = (sweep.width(workers), false);
     }
 }
 

@@ -130,6 +130,7 @@ impl Worker {
             missing: _, replay_error: _, replay_reason: _, began_at_ms: _, ended_at_ms: _, expected_end_ms: _,
             replayed: _, restored_at: _, finish: _, marked_in: _, marks_known_to: _, deleted_at_ms: _,
             // Its workers and its plan, which change no row.
+            narrowed_to: _,
             epoch: _, coordinator: _, workers: _, has_reservation: _, layout: _, needed_bytes: _, all_rule_columns: _,
             all_tie_breakers: _, must_not_fetch: _, tracks_errors: _, replans: _,
         } = &parent.record;

@@ -40,7 +40,7 @@ impl Capacity {
     }
 
     /// That of so many of them, or of all if they are fewer.
-    fn part(self, workers: usize) -> Self {
+    pub(super) fn part(self, workers: usize) -> Self {
         let workers = workers.clamp(1, self.workers);
         Self { workers, threads: (self.threads * workers / self.workers).max(1) }
     }

@@ -7,9 +7,10 @@
 //! runs' records tell it whom to wait for (`reconciliation`). Two
 //! schedulers at once admit too much, which costs time and nothing else.
 //!
-//! All runs are in one order, by their **backlogs** (`queue`). Memory decides which are admitted (`pass`), and whatever has some
-//! takes turns (`turns`). The workers give their threads and their network to the admitted ones in that same order.
+//! All runs are in one order, by their **backlogs** (`queue`). Memory decides which are admitted (`pass`), and for wide ones also how many
+//! there are (`crowding`). Whatever has memory takes turns (`turns`). The workers give their threads and their network to the admitted ones in that same order.
 
+mod crowding;
 mod fit;
 mod occupancy;
 mod pass;
@@ -71,6 +72,9 @@ pub struct Demand {
     /// Whether an admin has let it go before other runs.
     #[serde(default)]
     pub has_priority: bool,
+    /// Whether it may get [fewer workers](Self::width_in_a_crowd). It may not if somebody has chosen their number.
+    #[serde(default)]
+    pub may_narrow: bool,
     /// See there.
     #[serde(default)]
     pub kind: Kind,

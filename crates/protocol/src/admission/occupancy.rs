@@ -157,7 +157,13 @@ impl<'a> Occupancy<'a> {
     }
 
     /// The placement with room on which the least time is lost, by this run and by others; or else the emptiest.
-    pub fn choose(&self, demand: &Demand, readers: &Readers, is_cached: impl Fn(&Digest) -> bool) -> Choice {
+    pub fn choose(
+        &self,
+        demand: &Demand,
+        width: usize,
+        readers: &Readers,
+        is_cached: impl Fn(&Digest) -> bool,
+    ) -> Choice {
         let is_brief = demand.on(self.fleet).is_brief;
         let readers = Vec::from_iter(readers.of(demand.data).map(|it| (self.positions(it), it.len())));
         let rate = |positions: Vec<usize>| {
@@ -195,7 +201,7 @@ impl<'a> Occupancy<'a> {
         let all = Vec::from_iter(0..self.workers.len());
         let fast = Vec::from_iter(all.iter().copied().filter(|&it| self.workers[it].slowness == FAST));
         let sets = if fast == all { vec![all] } else { vec![all, fast] };
-        let cut = |workers| ring.placements(workers, demand.workers, |it| self.workers[it].is_available);
+        let cut = |workers| ring.placements(workers, width, |it| self.workers[it].is_available);
         let rated = sets.into_iter().flat_map(cut).map(rate);
         let best = rated.min_by(|(a, _), (b, _)| a.partial_cmp(b).expect("costs are numbers"));
         best.map(|(_, choice)| choice).unwrap_or_default()

@@ -11,6 +11,7 @@ use std::{
 
 use super::{
     Capacity, Demand, Placement, Scheduler,
+    crowding::Crowd,
     occupancy::{Choice, Occupancy, cache_keys},
     queue::{Obstacle, note_backlogs},
     run::{Reservation, Run, State, Wait},
@@ -39,7 +40,8 @@ impl Scheduler {
         order.retain(|key| !self.count_if_admitted(now, key, &mut occupancy));
         self.take_back_an_admission(&occupancy);
 
-        let (mut place, mut queue_time) = (0, Duration::ZERO);
+        let (mut place, mut queue_time, mut crowd_time) = (0, Duration::ZERO, Duration::ZERO);
+        let mut crowd = self.crowd(now, members);
         // An analyst may have hundreds of runs waiting. Once one lacks room, those that are no smaller are not tried.
         let mut refused = BTreeMap::<(String, usize), (u64, Placement)>::new();
         for key in order {
@@ -48,7 +50,7 @@ impl Scheduler {
             let like = refused.get(&kind).filter(|(bytes, _)| *bytes <= demand.bytes && !self.is_promised(&key));
             let (placement, obstacle) = match like {
                 Some((_, placement)) => (placement.clone(), None),
-                None => match self.try_to_admit(now, &key, &mut occupancy) {
+                None => match self.try_to_admit(now, &key, members, &mut crowd, &mut occupancy) {
                     Ok(()) => continue,
                     Err(refusal) => refusal,
                 },
@@ -58,6 +60,9 @@ impl Scheduler {
             if obstacle.is_none() {
                 (ends_in, queue_time) = (ends_in + queue_time, queue_time + own_time);
                 refused.entry(kind).or_insert((demand.bytes, placement));
+            } else if obstacle == Some(Obstacle::Crowd) {
+                (ends_in, crowd_time) =
+                    (ends_in + crowd_time, crowd_time + occupancy.fleet.time_for(demand.work.total()));
             }
             place += 1;
             let wait = Wait { place, obstacle: obstacle.unwrap_or(shortage), ends_in };
@@ -65,7 +70,7 @@ impl Scheduler {
         }
         if self.promise.is_none() && self.runs.values().any(Run::lacks_room) {
             // One that waits for tables keeps its place in line, as it may lack room by the time they are made.
-            let next = self.runs.iter().filter(|(_, run)| run.wait().is_some());
+            let next = self.runs.iter().filter(|(_, run)| run.wait().is_some_and(|it| it.obstacle != Obstacle::Crowd));
             self.promise =
                 next.min_by_key(|(_, run)| (run.in_line_since, run.arrived)).map(|(key, _)| (key.clone(), now));
         }
@@ -84,7 +89,7 @@ impl Scheduler {
                 occupancy.reserve(key, &run.demand, reservation, false);
             }
         }
-        let choice = occupancy.choose(demand, &self.readers, |key| self.cached.contains_key(key));
+        let choice = occupancy.choose(demand, demand.workers, &self.readers, |key| self.cached.contains_key(key));
         if choice.lacks_room { Placement::new() } else { choice.placement }
     }
 
@@ -122,11 +127,16 @@ impl Scheduler {
         &mut self,
         now: Duration,
         key: &RunKey,
+        members: &[Member],
+        crowd: &mut Crowd,
         occupancy: &mut Occupancy,
     ) -> Result<(), (Placement, Option<Obstacle>)> {
+        // Any placement of its width will do to say how long it takes.
+        let some = |width| Vec::from_iter(members.iter().take(width).map(|it| it.name.clone()));
+        let width = self.width_for(now, key, crowd).map_err(|width| (some(width), Some(Obstacle::Crowd)))?;
         let &Run { ref demand, ref from, arrived, epoch, .. } = &self.runs[key];
         let Choice { placement, lacks_room, is_large } =
-            occupancy.choose(demand, &self.readers, |key| self.cached.contains_key(key));
+            occupancy.choose(demand, width, &self.readers, |key| self.cached.contains_key(key));
         if is_large && self.reconciliation.is_under_way(now) {
             return Err((placement, Some(Obstacle::NewScheduler)));
         } else if lacks_room && self.is_kept_out(now, demand, &placement, occupancy) {
@@ -158,6 +168,7 @@ impl Scheduler {
             self.runs.values_mut().filter(|run| run.demand.analyst == analyst).for_each(|run| run.in_line_since = now);
             self.promise = None;
         }
+        self.join_crowd(now, key, reservation.placement.len(), crowd);
         self.runs.get_mut(key).expect("it waits").state = State::Admitted(reservation);
         Ok(())
     }

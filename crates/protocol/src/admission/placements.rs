@@ -35,7 +35,7 @@ impl Demand {
 }
 
 /// How many workers most machines have at least, if the fleet is large and that is several.
-fn machine_width(members: &[Member]) -> Option<usize> {
+pub(super) fn machine_width(members: &[Member]) -> Option<usize> {
     let mut counts = BTreeMap::<_, usize>::new();
     members.iter().filter(|it| !it.has_left()).for_each(|it| *counts.entry(&it.machine).or_default() += 1);
     let mut counts = Vec::from_iter(counts.into_values());

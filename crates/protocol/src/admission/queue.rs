@@ -27,6 +27,8 @@ pub(super) enum Obstacle {
     NewScheduler,
     /// The run with this id is making the same tables.
     Preparing(String),
+    /// The fleet has as many wide runs as it [takes at once](super::crowding).
+    Crowd,
     Memory {
         bytes_each: u64,
         workers: usize,
@@ -43,6 +45,7 @@ impl Obstacle {
             Self::Preparing(id) => {
                 ("the tables that it will share are being prepared by another run".into(), Some(id.clone()))
             }
+            Self::Crowd => ("the fleet is full of wide runs, and more at once would slow all of them".into(), None),
             Self::Memory { bytes_each, workers, largest } => {
                 let mib = bytes_each.div_ceil(1 << 20);
                 let need = format!(

@@ -32,6 +32,8 @@ pub struct Scheduler {
     pub(super) readers: Readers,
     /// The [`Demand::measured_bytes`] of the last run with these tables, data and width.
     sizes: BTreeMap<(Digest, Digest, usize), u64>,
+    /// Until when wide runs are [narrowed](super::crowding).
+    pub(super) crowded_until: Duration,
     pub(super) reconciliation: Reconciliation,
     pub(super) speed_probes: SpeedProbes,
 }
@@ -39,8 +41,8 @@ pub struct Scheduler {
 impl Scheduler {
     /// One that knows of no run.
     pub fn new(policy: Policy) -> Self {
-        let (runs, promise, cached, readers, sizes, reconciliation, speed_probes) = Default::default();
-        Self { policy, runs, promise, cached, readers, sizes, reconciliation, speed_probes }
+        let (runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes) = Default::default();
+        Self { policy, runs, promise, cached, readers, sizes, crowded_until, reconciliation, speed_probes }
     }
 
     /// Comes before [`Scheduler::hear`]. Gives whether another worker may have been the scheduler since the last call.

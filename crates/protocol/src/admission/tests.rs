@@ -23,6 +23,7 @@ struct Hall {
     prepares_at_once: bool,
     /// Of the runs that are submitted.
     horizon: Horizon,
+    may_narrow: bool,
     kind: Kind,
     /// Otherwise they go by the data.
     tables: Option<Digest>,
@@ -62,6 +63,7 @@ impl Hall {
             catalog: BTreeSet::new(),
             prepares_at_once: true,
             horizon: Horizon::LastIteration,
+            may_narrow: false,
             kind: Kind::Run,
             tables: None,
             preparing: Duration::from_secs(10),
@@ -86,6 +88,7 @@ impl Hall {
             work,
             has_priority: false,
             measured_bytes: None,
+            may_narrow: self.may_narrow,
             kind: self.kind,
         };
         let (run, standing) = (RunKey { id: id.into(), generation: 1 }, Standing::Waiting(Duration::ZERO));
@@ -632,6 +635,7 @@ fn a_placement_is_foreseen_from_the_data_alone() {
             work,
             has_priority: false,
             measured_bytes: None,
+            may_narrow: false,
             kind: Kind::Run,
         };
         let foreseen = hall.scheduler.foresee(&guess, &hall.members, &hall.absent);
@@ -663,6 +667,7 @@ fn a_placement_has_few_machines_but_never_one_and_a_death_changes_few_placements
             work,
             has_priority: false,
             measured_bytes: None,
+            may_narrow: false,
             kind: Kind::Run,
         },
     );
@@ -773,10 +778,66 @@ fn a_wide_run_goes_where_most_of_its_columns_are_although_a_machine_there_has_di
 }
 
 #[test]
-fn wide_runs_keep_their_width_and_wait_only_for_memory() {
+fn wide_runs_that_crowd_the_fleet_get_narrower_placements_to_themselves_until_it_is_calm_again() {
     let mut hall = large_hall();
-    (0..30).for_each(|number| hall.submit(&format!("{number:02}"), number, 4, 110));
-    assert!(hall.runs.keys().all(|id| hall.worker_group(id).is_some_and(|it| it.len() == 110)));
+    hall.may_narrow = true;
+    hall.submit("giant", 100, 200, 400);
+    let mut submit = |id: &str, data: u128, mib_each, workers| {
+        hall.submit(id, data, mib_each, workers);
+        hall.worker_group(id).unwrap()
+    };
+    let first = [submit("a", 1, 4, 110), submit("b", 2, 4, 100)];
+    assert_eq!(first.map(|it| it.len()), [110, 100], "a giant gives way to them, and so is no crowd");
+    assert_eq!(submit("c", 3, 4, 115).len(), 48);
+    assert_eq!(submit("d", 4, 25, 110).len(), 110, "it would no longer be small on its workers");
+    assert_eq!(submit("e", 5, 4, 24).len(), 24, "it has little to save");
+    ["a", "b", "d", "e"].into_iter().for_each(|id| hall.end(id));
+
+    let mut taken = BTreeSet::from_iter(hall.worker_group("c").unwrap());
+    for number in 0..7 {
+        let id = format!("{number}");
+        hall.submit(&id, 10 + number as u128, 4, 100 + 2 * number);
+        let group = hall.worker_group(&id).unwrap();
+        assert_eq!(Some(group.len()), hall.runs[&id].0.demand.width_in_a_crowd(&hall.members));
+        assert!(group.into_iter().all(|worker| taken.insert(worker)), "run {id} meets another");
+    }
+    hall.may_narrow = false;
+    hall.submit("f", 6, 4, 110);
+    assert_eq!(hall.worker_group("f").unwrap().len(), 110);
+
+    (0..7).for_each(|number| hall.end(&format!("{number}")));
+    ["c", "f"].into_iter().for_each(|id| hall.end(id));
+    hall.may_narrow = true;
+    hall.submit("h", 7, 4, 110);
+    assert_eq!(hall.worker_group("h").unwrap().len(), 110, "it is alone");
+    hall.wait(60);
+    hall.submit("i", 8, 4, 110);
+    assert_eq!(hall.worker_group("i").unwrap().len(), 110);
+}
+
+#[test]
+fn only_so_many_wide_runs_go_at_once_the_shortest_first_and_none_waits_for_ever() {
+    let mut hall = large_hall();
+    hall.may_narrow = true;
+    (0..30).for_each(|number| hall.submit(&format!("a{number:02}"), number, 4, 110));
+    let taken = |hall: &Hall| hall.runs.keys().filter_map(|id| hall.worker_group(id)).map(|it| it.len()).sum::<usize>();
+    assert_eq!(taken(&hall), 2 * 110 + 7 * 48);
+    hall.submit("long", 100, 9, 110);
+    hall.submit("short", 101, 3, 110);
+    hall.submit("tiny", 102, 1, 8);
+    assert!(hall.worker_group("tiny").is_some() && hall.worker_group("short").is_none());
+    assert!(hall.scheduler.queue(Some("short")).all(|it| it.place == 1 && it.reason.contains("wide runs")));
+    hall.end("a02");
+    assert!(hall.worker_group("short").is_some() && hall.worker_group("long").is_none());
+
+    hall.wait(30);
+    hall.submit("next", 103, 3, 110);
+    ["a03", "a04"].into_iter().for_each(|id| hall.end(id));
+    assert!(hall.worker_group("a09").is_some() && hall.worker_group("long").is_some(), "analysts take turns");
+    assert!(hall.worker_group("next").is_none());
+
+    hall.wait(95);
+    assert!(hall.worker_group("next").is_some(), "runs that go on and on are no longer counted");
 }
 
 #[test]

@@ -37,7 +37,7 @@ codes! {
     PausedByUser = "paused_by_user", "paused by a user",
         "`baton resume` it.";
     Queued = "queued", "number … in the queue",
-        "It waits for memory, or for tables that another run is preparing. It names that run, or the one with the most memory, unless it reads restricted data.";
+        "It waits for memory, for tables that another run is preparing, or for wide runs to end. It names the run with those tables or the most memory, unless it reads restricted data.";
     Starting = "starting", "looking for workers",
         "It begins within seconds, or pauses with another reason.";
     AwaitingBatch = "awaiting_batch", "waiting for _SUCCESS",

@@ -12,6 +12,7 @@ mod busy_pair;
 mod cancelled_failure;
 mod cancelled_planning;
 mod congestion;
+mod crowded_fleet;
 mod cut_off_worker;
 mod departed_members;
 mod doubtful_stayers;
@@ -210,6 +211,7 @@ const STORIES: &[(&str, Story)] = &[
     ("shared_rows", |cluster, seed| shared_rows::story(cluster, seed).boxed()),
     ("shared_storm", |cluster, seed| shared_rows::in_a_storm(cluster, seed).boxed()),
     ("racing_fork", |cluster, seed| racing_fork::story(cluster, seed).boxed()),
+    ("crowded_fleet", |cluster, seed| crowded_fleet::story(cluster, seed).boxed()),
     ("replacements", |cluster, seed| replacements::story(cluster, seed).boxed()),
     ("thrift", |cluster, seed| thrift::story(cluster, seed).boxed()),
     ("second_copies", |cluster, seed| thrift::of_shards(cluster, seed).boxed()),
