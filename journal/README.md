@@ -148,7 +148,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [narrow-ways](narrow-ways.md): An exchange with few rows takes few columns of the grid, and the oldest version gets the thread.
 - [the-load-at-its-limit](the-load-at-its-limit.md): Fuller packets, a head start that decodes, and ids that take no memory.
 - [the-loop-on-a-fleet](the-loop-on-a-fleet.md): Relays take turns, a machine's markers cross in one packet, and fewer plans are left at once.
-- [a-share-that-is-saved-up](a-share-that-is-saved-up.md): No run is narrowed, and a giant's share of a thread grows while it waits.
+- [a-share-that-is-saved-up](a-share-that-is-saved-up.md): Two rules for the day's tail that won in a model, lost on a fleet, and were taken back.
 - [whatever-has-a-place-takes-turns](whatever-has-a-place-takes-turns.md): Coordinators say what they wait for, and queries, replays and idle runs yield.
 - [empty-exchanges](empty-exchanges.md): An exchange that all know to be empty sends nothing, and the edges of a stage share their relays.
 - [a-head-start-for-the-load](a-head-start-for-the-load.md): The first splits are fetched while the joined tables are built. More reads in flight would not help.

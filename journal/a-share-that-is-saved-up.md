@@ -1,5 +1,7 @@
 # A share that is saved up, and no narrowing
 
+**Both were built, [lost on a fleet](#on-a-fleet), and were taken back.** The share is kept as [a patch](a-share-that-is-saved-up.patch).
+
 **Problem.** On a day of 400 workers without a store, the slowest 1% of small and medium runs took 6.2 and 12.4 times their time alone, and the median medium run 3.3 times. Most of those had been [narrowed](widths-under-load.md) from 110 workers to 48.
 An iteration of a giant beside them took 6 to 20 times, although [a third of each worker](giants-under-churn.md) was owed to it. The aim for all is 3.
 
@@ -34,7 +36,7 @@ A cell is the median and the 99th percentile against the time alone, over eight 
 
 ## What was built
 
-- **No narrowing, and no limit on the number of wide runs.** By itself that takes the medium runs' tail from 5.0 to 3.6. A narrowed run has more than twice the rows on each worker, and there are more placements to be cold on. `admission/crowding.rs` is gone, with its six constants.
+- **No narrowing, and no limit on the number of wide runs.** By itself that takes the medium runs' tail from 5.0 to 3.6. A narrowed run has more than twice the rows on each worker, and there are more placements to be cold on. `admission/crowding.rs` was deleted, with its six constants.
 - **A run's share grows while it has no job, up to 10 ms, and its debt has the same bound** (`host/pool/queue.rs`). By itself that takes the tail of an iteration of `calibrate` from 10.4 to 2.8, and that of `logistic` from 7.0 to 5.5.
   **The price** is most of what the medium runs had gained: 4.9 for 3.6, and 2.4 for 1.8 for small ones. It was paid, as a giant that crawls keeps the next one queued.
 
@@ -49,6 +51,22 @@ A cell is the median and the 99th percentile against the time alone, over eight 
 One day was played with these rules, on 192 workers with 44% offered, and stopped after 420 s. It has no control on the same fleet. **It missed the aims:** small runs took 3.1 times their time alone at the median and 44 at the 99th percentile, and medium ones 4.1 and 35.
 Most of that tail came in 30 s without the catalog. But before then single runs took 11 and 27 times in one epoch, while `rings` loaded, and the log does not say why. `rings` ended in 3.6 times its time alone, and the four later giants had not ended.
 A second `logistic` passed a waiting `calibrate`, as it shared the first one's tables and so needed little room. Such a twin holds all that memory once the first has ended, which admission does not foresee.
+
+## On a fleet
+
+3edf4c75 and 86766bfe, which has both rules, played [one day each on the same 50 machines](the-main-job-without-a-store.md#the-days), at 91% of the fleet's time. Of the runs that began in the first 100 s:
+
+| against the time alone | 3edf4c75 | with both rules |
+| --- | --- | --- |
+| small: the median; the slowest 1% | 2.0; 9.2 | **3.6; 16.8** |
+| medium | 3.8; 11.9 | **8.5; not ended** |
+| medium runs open after 100 s; after 200 s | 7; 11 | **17; 38** |
+| versions of `rings` after 200 s | 4 | 6 |
+
+By 300 s there were 56 medium runs at once, hardly one ended, and the workers were idle for half of the time. That is [the collapse for which the limit was made](widths-under-load.md). The model has no network, and so could not show it.
+The small runs were slower already with only 4 to 11 medium ones open, as the model had foretold of the share. That build has other changes too, so neither rule's own part is known. The giants gained too little to pay for either.
+
+**Our mistake** was to delete a guard that a fleet had shown to be needed, on the word of a model that lacks the very cause.
 
 ## What stands in the way
 

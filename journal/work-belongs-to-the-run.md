@@ -112,7 +112,7 @@ These steps, and step 2 of A, were [done in other ways](a-slow-store-is-no-fault
 
 ### C. The queue
 
-Steps 1 to 3 [have been taken](whatever-has-a-place-takes-turns.md), and narrowing [is gone](a-share-that-is-saved-up.md).
+Steps 1 to 3 [have been taken](whatever-has-a-place-takes-turns.md), and narrowing [must stay](a-share-that-is-saved-up.md).
 
 1. **Resolve a demand once (A2).** `Work::time_on` is given wished-for workers (`Run::patience`, `Demand::is_brief`), placed workers (`has_had_its_turn`), listed ones (`pass.rs`) or threads (`occupancy.rs`).
    Add `Threads`, and `Demand::on(&[Member]) -> Fit { workers, threads, time, bytes_each }`. `Scheduler::hear` keeps the `Fit` in its `Run`, and `query.rs` makes its own. Brief is then defined once. The admission tests give every worker one thread; give them several first.

@@ -3,8 +3,7 @@
 //! All workers go by the same backlogs, so the first run goes as if it were alone, and the next fills its gaps. Two rules
 //! need no word from the scheduler. A run counts as no shorter than its recent use shows, whatever was estimated. And a
 //! part of the time is owed to all analysts equally, so that no run stands still. The first fleet-wide run is owed more, as
-//! all its workers go at the pace of the one where it gets least. A run's share also grows while it has no job, up to a bound. A
-//! version is a chain of short jobs, each on all workers, and every one would otherwise wait for its share to build up.
+//! all its workers go at the pace of the one where it gets least.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,9 +21,8 @@ const SHARED_PART: f64 = 0.2;
 const FLEET_WIDE_PART: f64 = 1.0 / 3.0;
 /// A run gets what it is owed in stretches of this length, in seconds of all the threads.
 const STRETCH: f64 = 0.005;
-/// It can save up so much, and so much of what it has had beyond its share is set against the later one.
-/// journal/a-share-that-is-saved-up.md compares other bounds.
-const MOST_OWED: f64 = 2.0 * STRETCH;
+/// What it has had beyond that is set against its later share, up to this much.
+const MOST_DEBT: f64 = 0.03;
 /// A job is interrupted only for one that is ahead by a stretch and by this part, so that equals do not take the thread
 /// from each other.
 const MARGIN: f64 = 0.1;
@@ -93,11 +91,9 @@ impl<Job> JobQueue<Job> {
             for (id, line) in own {
                 let share = if Some(**id) == first_fleet_wide { FLEET_WIDE_PART } else { equal_share };
                 let used = seconds * line.running as f64;
-                let account =
-                    self.accounts.entry((id.0, Some(**id))).or_insert(Account { at: now, ..Account::default() });
-                let earning = if line.turn.backlog.is_some() { (now - account.at).as_secs_f64() } else { seconds };
+                let account = self.accounts.entry((id.0, Some(**id))).or_default();
                 account.owed =
-                    (account.owed + earning * share - used / self.threads as f64).clamp(-MOST_OWED, MOST_OWED);
+                    (account.owed + seconds * share - used / self.threads as f64).clamp(-MOST_DEBT, MOST_DEBT);
                 account.is_collecting = account.owed > if account.is_collecting { 0.0 } else { STRETCH };
                 let (is_collecting, lately) = (account.is_collecting, account.add_use(now, used));
                 let left = match line.turn.backlog {
@@ -260,25 +256,6 @@ mod tests {
         (1..=2).for_each(|analyst| queue.push(turn(analyst, 1, 10 * analyst), 1));
         (3..=4).for_each(|analyst| queue.push(Turn { is_fleet_wide: true, ..turn(analyst, 1, 1000 * analyst) }, 1));
         assert_eq!(run_for(20, &mut queue), [57, 5, 33, 5]);
-    }
-
-    #[test]
-    fn a_giant_that_has_waited_for_its_other_workers_gets_the_thread_at_once() {
-        let (mut queue, giant) = (JobQueue::new(1), Turn { is_fleet_wide: true, ..turn(1, 1, 1000) });
-        queue.push(giant, 100);
-        queue.begin();
-        queue.advance(Duration::from_millis(100));
-        queue.end(giant);
-        queue.push(turn(2, 1, 1), 1000);
-        queue.begin();
-        let waits = [10, 60].map(|ms| {
-            queue.advance(queue.now + Duration::from_millis(ms));
-            queue.push(giant, 0);
-            let begun = queue.begin();
-            queue.lines.remove(&line_of(giant));
-            begun.is_none()
-        });
-        assert_eq!(waits, [true, false], "at first it still has a debt");
     }
 
     #[test]
