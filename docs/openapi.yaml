@@ -771,7 +771,7 @@ components:
         rows_not_taken: {type: [integer, "null"], description: How many rows a trigger has dropped or put elsewhere. Null if the database has not said.}
         values_adjusted: {type: [integer, "null"], description: How many values have lost nanoseconds or a U+0000.}
         rows_outdated: {type: [integer, "null"], description: "With a key, how many rows have given way to a later run's, in some columns or in all."}
-        is_overtaken: {type: boolean, description: Given if the reason only says that another cluster has delivered more than the run has ended with.}
+        is_overtaken: {type: boolean, description: Whether the reason only says that another cluster has delivered more than the run has ended with.}
     Provenance:
       type: object
       required: [id, uid, owner, submitted_at_ms, workflow, params, data, inputs, parent, amendments]

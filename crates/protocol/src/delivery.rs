@@ -154,7 +154,7 @@ pub struct Delivery {
     #[serde(default)]
     pub rows_outdated: Option<u64>,
     /// Whether the `reason` only says that another cluster has delivered more than the run has ended with. That never passes.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_overtaken: bool,
 }
 
