@@ -244,7 +244,7 @@ tells of the code as it was then; [docs/architecture.md](../docs/architecture.md
 - [new-hostile-inputs](new-hostile-inputs.md): An independent check with 431 hostile workflows, files and requests found 15 that harmed a worker, mostly through our own operators.
 - [what-a-version-waits-for](what-a-version-waits-for.md): On a fleet the markers cost little, and the slowest worker changes too often for rows to follow.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside what the hardware could do.
-- [the-main-job-without-a-store](the-main-job-without-a-store.md): The same table on synthetic claims, before and after the work on speed, and three days.
+- [the-main-job-without-a-store](the-main-job-without-a-store.md): The same table on synthetic claims, before and after the work on speed, and the days.
 - [the-whole-day](the-whole-day.md): The bad day on 400 workers, before and after the mends. Both missed every aim: the fleet waits for its store.
 - [stalled-reads](stalled-reads.md): A late read is sent again, and cached columns are named by their reader's meaning.
 - [five-fresh-workflows](five-fresh-workflows.md): Four of five beat DuckDB, one has gained, and a fixed expression beside the state is not hoisted.

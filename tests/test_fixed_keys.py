@@ -9,6 +9,7 @@ import oracle
 from harness import Cluster
 
 ROOT = Path(__file__).parent.parent
+RULES = "reuse-fixed-keys,stream-sorted-groups"
 # The claims can be sharded by only one of the two keys.
 TWO_KEYS = """
 name: two_keys
@@ -25,9 +26,7 @@ sinks: {totals: {from: totals}}
 
 @pytest.fixture(scope="module")
 def plain(tmp_path_factory):
-    with Cluster(
-        tmp_path_factory.mktemp("plain"), 3, BATON_DISABLED_RULES="reuse-fixed-keys,stream-sorted-groups"
-    ) as cluster:
+    with Cluster(tmp_path_factory.mktemp("plain"), 3, BATON_DISABLED_RULES=RULES) as cluster:
         yield cluster
 
 
@@ -58,6 +57,11 @@ def test_the_answer_is_the_same(workflow, plain, reusing, claims, tmp_path):
     compare(plain, reusing, ROOT / f"{workflow}.yaml", claims, tmp_path)
 
 
-def test_only_values_cross_the_network(plain, reusing, claims, tmp_path):
+def test_only_values_cross_the_network(claims, tmp_path):
+    """The cheapest first plan would send the rows to the coordinator, and too few are left to repay a better one."""
     (tmp_path / "two_keys.yaml").write_text(TWO_KEYS)
-    assert compare(plain, reusing, tmp_path / "two_keys.yaml", claims, tmp_path) < 0.6
+    with (
+        Cluster(tmp_path / "plain", 3, BATON_STRATEGY="shuffle", BATON_DISABLED_RULES=RULES) as plain,
+        Cluster(tmp_path / "reusing", 3, BATON_STRATEGY="shuffle") as reusing,
+    ):
+        assert compare(plain, reusing, tmp_path / "two_keys.yaml", claims, tmp_path) < 0.6

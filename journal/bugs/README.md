@@ -909,15 +909,15 @@ Their ids are a series of their own. [What the fixes cost](../what-the-fixes-cos
 
 ## At 3edf4c75, and while those were fixed
 
-Independent checks tried to break the fixes: [copies, stores and turns](attempts-R3-copies-stores-and-turns.md), [delivery](attempts-R3-delivery.md), [functions](attempts-R3-functions.md), [kept work](attempts-R3-kept-work.md), [lakes](attempts-R3-lakes.md), [leaving](attempts-R3-leaving.md), [models](attempts-R3-models.md), [names](attempts-R3-names.md), [upgrade and rights](attempts-R3-upgrade-and-rights.md), [the changes for speed](attempts-R3-the-changes-for-speed.md).
+Independent checks tried to break the fixes: [copies stores and turns](attempts-R3-copies-stores-and-turns.md), [delivery](attempts-R3-delivery.md), [functions](attempts-R3-functions.md), [kept work](attempts-R3-kept-work.md), [lakes](attempts-R3-lakes.md), [leaving](attempts-R3-leaving.md), [models](attempts-R3-models.md), [names](attempts-R3-names.md), [the changes for speed](attempts-R3-the-changes-for-speed.md), [upgrade and rights](attempts-R3-upgrade-and-rights.md).
 
 | what happened | state |
 | --- | --- |
-| [A1: three medium runs that only wait for the store keep a fourth in the queue, though it is warm and the fleet is idle](R3-A1-runs-that-wait-for-the-store-keep-a-warm-run-queued-on-an-idle-fleet.md) | open |
-| [A2: a run over 10 billion claims counts as brief, and is admitted before an earlier one with 1/35 of its work](R3-A2-a-giant-counts-as-brief-and-jumps-the-queue.md) | open |
-| [A3: a query that is being read never gives its memory back when asked, so a run waits for minutes on an idle cluster](R3-A3-a-slowly-read-query-keeps-a-run-queued-for-minutes-on-an-idle-cluster.md) | open |
-| [A4: once one endless run has a priority, an ordinary run beside it never gives way, and a queued run waits for good](R3-A4-a-priority-for-one-run-ends-the-turns-of-all-others.md) | open |
-| [A5: with four of five machines frozen, a run that somebody reads says `running` for a whole round longer](R3-A5-a-reader-delays-the-pause-of-a-run-in-an-outage.md) | open |
+| [A1: three medium runs that only wait for the store keep a fourth in the queue, though it is warm and the fleet is idle](R3-A1-runs-that-wait-for-the-store-keep-a-warm-run-queued-on-an-idle-fleet.md) | fixed |
+| [A2: a run over 10 billion claims counts as brief, and is admitted before an earlier one with 1/35 of its work](R3-A2-a-giant-counts-as-brief-and-jumps-the-queue.md) | fixed |
+| [A3: a query that is being read never gives its memory back when asked, so a run waits for minutes on an idle cluster](R3-A3-a-slowly-read-query-keeps-a-run-queued-for-minutes-on-an-idle-cluster.md) | fixed |
+| [A4: once one endless run has a priority, an ordinary run beside it never gives way, and a queued run waits for good](R3-A4-a-priority-for-one-run-ends-the-turns-of-all-others.md) | fixed |
+| [A5: with four of five machines frozen, a run that somebody reads says `running` for a whole round longer](R3-A5-a-reader-delays-the-pause-of-a-run-in-an-outage.md) | fixed |
 | [D1: A stream went on in a topic that was made anew](R3-D1-a-topic-made-anew-got-a-mark-over-the-loss.md) | fixed |
 | [D2: After a failover to a lagging replica, a stream skipped the lost versions](R3-D2-a-failover-skipped-versions.md) | fixed |
 | [D3: A late request took the Kafka mark back, and a version came twice](R3-D3-a-late-request-took-the-mark-back.md) | fixed |
@@ -945,16 +945,18 @@ Independent checks tried to break the fixes: [copies, stores and turns](attempts
 | [G3: Columns on a worker's disk are fetched from the store while memory is full](R3-G3-columns-on-disk-are-fetched-while-memory-is-full.md) | fixed |
 | [G4: Another run drops a run's splits between two of its epochs](R3-G4-a-runs-splits-are-dropped-between-two-epochs.md) | fixed |
 | [G5: The log counts lost splits in eighths](R3-G5-the-log-counts-lost-splits-in-eighths.md) | fixed |
-| [G6: one death in a slow load throws away the half-read splits of every worker, which is far more than the dead one's share](R3-G6-an-epochs-end-throws-away-every-workers-half-read-splits.md) | open |
+| [G6: A death in a slow load throws away every worker's half-read splits](R3-G6-an-epochs-end-throws-away-every-workers-half-read-splits.md) | fixed |
 | [G7: A store that needs over 10 s for a read finishes none](R3-G7-a-slow-store-finishes-no-read.md) | fixed |
-| [G8: second requests are 5% of all reads, but they all go to the one slow server, and make a load much longer](R3-G8-second-requests-all-go-to-the-one-slow-server-and-slow-it-further.md) | open |
-| [G9: a giant's reads at one slow server fill every worker's window, so a small run waits although its own servers are idle](R3-G9-a-giants-reads-at-one-slow-server-hold-up-runs-that-never-use-it.md) | open |
-| [G10: after a death, no worker reads a claim until the last lost split of `policies` has been fetched again](R3-G10-after-a-death-one-late-read-of-the-joined-table-stops-all-reading.md) | open |
-| [G11: one object that the store gives to nobody for a minute ends the epoch, and a healthy worker is dropped with its splits](R3-G11-one-object-that-is-late-for-a-minute-gets-a-healthy-worker-dropped-with-its-splits.md) | open |
-| [G12: a machine that gets SIGTERM during a load reads on for 25 s, hands nothing over, and is not used when it is back](R3-G12-a-restart-during-the-load-loses-all-that-the-machine-has-read.md) | open |
-| [G13: when workers return to a run that is still loading, it fetches half of its finished splits again from the store](R3-G13-workers-that-return-during-the-load-make-it-fetch-finished-splits-again.md) | open |
-| [G14: one death in 16 makes `rings` scan all claims again, and any new epoch repeats its dear first version](R3-G14-one-death-makes-rings-scan-all-claims-and-begin-its-dear-first-version-again.md) | open |
-| [G15: versions that are being computed again get nowhere during a rolling restart, as each SIGTERM sends that back to version 1](R3-G15-lost-versions-are-computed-from-the-start-again-at-every-restart.md) | open |
+| [G8: Second requests all go to the one slow server, and slow it further](R3-G8-second-requests-all-go-to-the-one-slow-server-and-slow-it-further.md) | fixed |
+| [G9: A giant's reads at one slow server hold up runs that never use it](R3-G9-a-giants-reads-at-one-slow-server-hold-up-runs-that-never-use-it.md) | fixed |
+| [G10: after a death, no worker reads a claim until the last lost split of `policies` has been fetched again](R3-G10-after-a-death-one-late-read-of-the-joined-table-stops-all-reading.md) | fixed |
+| [G11: One late object gets a healthy worker dropped with its splits](R3-G11-one-object-that-is-late-for-a-minute-gets-a-healthy-worker-dropped-with-its-splits.md) | fixed |
+| [G12: a machine that gets SIGTERM during a load reads on for 25 s, hands nothing over, and is not used when it is back](R3-G12-a-restart-during-the-load-loses-all-that-the-machine-has-read.md) | fixed |
+| [G13: when workers return to a run that is still loading, it fetches half of its finished splits again from the store](R3-G13-workers-that-return-during-the-load-make-it-fetch-finished-splits-again.md) | fixed |
+| [G14: one death in 16 makes `rings` scan all claims again, and any new epoch repeats its dear first version](R3-G14-one-death-makes-rings-scan-all-claims-and-begin-its-dear-first-version-again.md) | the scan is fixed |
+| [G15: versions that are being computed again get nowhere during a rolling restart, as each SIGTERM sends that back to version 1](R3-G15-lost-versions-are-computed-from-the-start-again-at-every-restart.md) | fixed |
+| [G16: several workers that cannot read are left out in turn, so the run never ends](R3-G16-several-workers-that-cannot-read-are-left-out-in-turn.md) | open |
+| [G17: a worker that gets no rows from a slow store is never left out](R3-G17-a-worker-that-gets-no-rows-from-a-slow-store-is-never-left-out.md) | fixed where the worker hears nothing at all; open where its listings are answered |
 | [H1: answers of queries are outside the room for answers, so slow readers take a worker far past its budget](R3-H1-slow-readers-of-queries-take-a-worker-far-past-its-budget.md) | open |
 | [H2: a flood of runs that each fit is admitted at once, and takes a worker to nearly twice its budget](R3-H2-a-flood-of-runs-is-admitted-at-once-and-takes-workers-past-their-budget.md) | open |
 | [H3: four queries with a model of 20 kB stop another analyst's run, even after their author has hung up](R3-H3-a-small-sent-model-holds-a-workers-threads-and-stops-other-runs.md) | open |
@@ -967,7 +969,7 @@ Independent checks tried to break the fixes: [copies, stores and turns](attempts
 | [H10: a join on a range alone does not spill, so its run pauses for good once one side outgrows a worker](R3-H10-a-range-join-without-an-equality-never-spills-and-pauses-for-good.md) | open |
 | [H11: counting each row's earlier rows by a join on a range makes all the pairs, and 60,000 rows pause a run for good](R3-H11-counting-earlier-claims-by-a-range-join-makes-all-pairs-and-pauses-for-good.md) | open |
 | [H12: `list` and `string_agg` over a few thousand groups never spill, so the run pauses for good though each list is small](R3-H12-lists-of-a-few-thousand-small-groups-never-spill-and-pause-for-good.md) | open |
-| [H13: `baton sql ... \| less` loses the rest of its answer if the reader stops for 30 s, with no fault at all](R3-H13-a-query-fails-if-its-reader-pauses-for-30-seconds.md) | open |
+| [H13: `baton sql ... \| less` loses the rest of its answer if the reader stops for 30 s, with no fault at all](R3-H13-a-query-fails-if-its-reader-pauses-for-30-seconds.md) | fixed |
 | [H14: small queries are never queued, so of 40 at once most are refused for good with 400 `too little room`](R3-H14-queries-that-each-fit-are-refused-as-invalid-when-forty-come-at-once.md) | open |
 | [H15: planning `DISTINCT` took cubic time](R3-H15-planning-distinct-took-cubic-time.md) | fixed |
 | [H16: `count(*)` beside `count(DISTINCT x)`, grouped by a text, pauses a run for good on small workers](R3-H16-two-counts-by-a-text-key-pause-for-good.md) | open |
@@ -1050,24 +1052,24 @@ Independent checks tried to break the fixes: [copies, stores and turns](attempts
 | [A backup over a slow link gave up on its own downloads](R3-X-a-backup-gave-up-on-a-slow-link.md) | fixed |
 | [A category of UUIDs has no rows](R3-X-a-category-of-uuids-has-no-rows.md) | fixed |
 | [A constant did not take the zone of some unions](R3-X-a-constant-kept-its-zone-in-a-union.md) | fixed before it was released |
-| [A Delta commit that lands in another log stays if its writer dies](R3-X-a-dead-writers-stray-delta-commit-hid-a-loss.md) | open |
+| [A Delta commit that lands in another log stays if its writer dies](R3-X-a-dead-writers-stray-delta-commit-hid-a-loss.md) | fixed |
 | [The fork of a deleted run did not find that run's mark](R3-X-a-deleted-runs-mark-was-not-read.md) | fixed |
 | [A Delta table was made inside an Iceberg table](R3-X-a-delta-table-was-made-inside-an-iceberg-table.md) | fixed |
-| [A text that is no integer is said to be no decimal](R3-X-a-failed-cast-names-a-decimal.md) | open |
+| [A text that is no integer is said to be no decimal](R3-X-a-failed-cast-names-a-decimal.md) | fixed |
 | [X: a struct's field with capitals was refused](R3-X-a-field-with-capitals-was-refused.md) | fixed |
 | [A later batch's CSV file of one line was dropped](R3-X-a-file-of-one-line-was-dropped.md) | fixed |
 | [A follower waits for ever if all the workers that it knows are replaced within 30 s](R3-X-a-follower-misses-a-quick-replacement.md) | fixed |
-| [`status --follow` never returns for a restored run that has ended before its original did](R3-X-a-follower-waits-for-an-overtaken-run.md) | open |
+| [`status --follow` never returns for a restored run that has ended before its original did](R3-X-a-follower-waits-for-an-overtaken-run.md) | fixed |
 | [X: the fork of a fork that had saved nothing began in its topic by dates](R3-X-a-fork-of-an-unsaved-fork-began-by-dates.md) | fixed |
 | [A hexadecimal text is cast to a float](R3-X-a-hexadecimal-text-is-cast-to-a-float.md) | fixed |
 | [After a lift, a delivered table's values could be read from its checkpoint](R3-X-a-lift-opened-a-delta-tables-checkpoint.md) | fixed |
 | [A new rule of the planner hid the figures of earlier runs](R3-X-a-new-rule-hid-the-figures-of-earlier-runs.md) | fixed |
-| [A topic's partition goes back, and its mark does not](R3-X-a-partition-went-back-without-its-mark.md) | open |
+| [A topic's partition goes back, and its mark does not](R3-X-a-partition-went-back-without-its-mark.md) | fixed |
 | [A partition's date beyond 9999 stopped delivery](R3-X-a-partitions-date-stopped-delivery.md) | fixed |
 | [The value of a partition reached the log](R3-X-a-partitions-value-reached-the-log.md) | fixed |
 | [A producer waited for minutes on a topic that was deleted amid its transaction](R3-X-a-producer-waited-for-a-deleted-topic.md) | fixed |
 | [A `skip_last` that counted empty rows lost real ones](R3-X-a-raised-skip-last-lost-rows.md) | fixed before it was released |
-| [X: a group key in another spelling sorted by the sum](R3-X-a-respelt-group-key-sorted-by-the-sum.md) | fixed for capitals, brackets and casts; open for synonyms |
+| [X: a group key in another spelling sorted by the sum](R3-X-a-respelt-group-key-sorted-by-the-sum.md) | fixed |
 | [A restore over a slow link gave up on its own uploads](R3-X-a-restore-gave-up-on-a-slow-link.md) | fixed |
 | [After a restore, the restricted runs of anyone who was ever revoked stop delivering](R3-X-a-restore-stops-those-who-were-ever-revoked.md) | open |
 | [A restored database took an idle stream's oldest version back](R3-X-a-restore-took-the-oldest-version-back.md) | fixed |
@@ -1075,29 +1077,31 @@ Independent checks tried to break the fixes: [copies, stores and turns](attempts
 | [A rolling restart ends an epoch at each machine](R3-X-a-rolling-restart-ends-an-epoch-at-each-machine.md) | fixed |
 | [A rounding refuses a CatBoost regressor](R3-X-a-rounding-refuses-a-catboost-regressor.md) | fixed |
 | [The table of histories ran out of file descriptors](R3-X-a-tests-path-ran-out-of-descriptors.md) | fixed |
-| [X: a `UNION ALL` drops the places of `unnest`'s items in silence](R3-X-a-union-drops-the-places-of-items.md) | open |
+| [X: a `UNION ALL` drops the places of `unnest`'s items in silence](R3-X-a-union-drops-the-places-of-items.md) | fixed |
 | [A SIGTERM just after a start passed for a finished stop](R3-X-an-early-sigterm-passed-for-a-finished-stop.md) | fixed |
 | [A second fork of an upgraded run did not know what the first had delivered](R3-X-an-older-backup-does-not-know-the-fork.md) | fixed |
-| [An ordered category of numbers loses its order](R3-X-an-ordered-category-of-numbers-loses-its-order.md) | open |
+| [An ordered category of numbers loses its order](R3-X-an-ordered-category-of-numbers-loses-its-order.md) | fixed |
 | [CatBoost's export of classes that its training lacked](R3-X-catboost-exports-unseen-classes-wrongly.md) | fixed, by a refusal |
-| [Two CSV decimals of 16 or 17 digits may become one number](R3-X-decimals-of-17-digits-become-one.md) | open |
+| [Two CSV decimals of 16 or 17 digits may become one number](R3-X-decimals-of-17-digits-become-one.md) | fixed, up to a million different numbers |
 | [X: `deltalake` could not remove a file whose partition column is named outside ASCII](R3-X-deltalake-could-not-remove-a-partitions-files.md) | fixed, before any release had it |
 | [A spreadsheet's empty rows used up `skip_last`](R3-X-empty-rows-used-up-skip-last.md) | fixed |
+| [Five differences from DuckDB were listed, and neither mended nor refused](R3-X-five-differences-from-duckdb.md) | fixed, but for `infinity`, which the manual lists as a difference |
 | [`check --fix` cut a fraction after `INTERSECT` or `EXCEPT`](R3-X-fix-cut-a-fraction-after-intersect.md) | fixed |
 | [`check --fix` turned a rate into a whole quotient](R3-X-fix-truncated-a-rate.md) | fixed before it was released |
 | [X: `HAVING` refused an alias that repeats a header with capitals](R3-X-having-refused-an-alias-with-capitals.md) | fixed before the release |
 | [Kept partial groups outgrew the rows](R3-X-kept-groups-outgrew-the-rows.md) | fixed |
 | [Two long decimals of a CSV column became one number](R3-X-long-decimals-became-one-double.md) | fixed |
 | [A file without a header was split at its decimal commas](R3-X-names-and-two-delimiters.md) | fixed |
-| [A state table moves the instants of `next` to the zone of `start`](R3-X-next-takes-the-zone-of-start.md) | open |
+| [A state table moves the instants of `next` to the zone of `start`](R3-X-next-takes-the-zone-of-start.md) | fixed |
 | [NumPy's bytes were cut at their first zero](R3-X-numpy-bytes-are-cut.md) | fixed |
-| [If every column is `optional`, a later batch may lack its header](R3-X-optional-columns-hide-a-missing-header.md) | open |
+| [If every column is `optional`, a later batch may lack its header](R3-X-optional-columns-hide-a-missing-header.md) | fixed, but for a line of words alone |
 | [The places of unnested items broke the ties of an `ORDER BY`](R3-X-places-broke-the-ties-of-an-order-by.md) | fixed |
-| [Workers that were replaced can open a lost catalog by themselves](R3-X-replaced-workers-open-a-lost-catalog.md) | open |
+| [Workers that were replaced can open a lost catalog by themselves](R3-X-replaced-workers-open-a-lost-catalog.md) | fixed |
 | [`--state` had a Parquet reader of its own](R3-X-state-has-another-parquet-reader.md) | fixed |
 | [`STRICT` was ignored on a topic's column](R3-X-strict-is-ignored-on-a-topic.md) | fixed |
 | [The console revives an edit that an amendment has spent](R3-X-the-console-revives-a-spent-edit.md) | fixed |
 | [The fork of a restored run that had failed delivered versions twice](R3-X-the-fork-of-a-failed-restored-run-delivered-twice.md) | fixed |
 | [Mending a carried-on run delivered again what it had left out](R3-X-the-fork-of-a-fork-forgot-the-mark.md) | fixed |
 | [What the comparison of every function found besides](R3-X-what-the-sweep-of-functions-found.md) | fixed |
+| [`why` crashed for every run that delivers](R3-X-why-crashed-for-a-run-that-delivers.md) | fixed, before any release |
 | [Leads and limits without a test](R3-leads.md) | open |

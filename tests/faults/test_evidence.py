@@ -19,9 +19,13 @@ from .test_large_fleet import call_etcd, write_entries
 OTHER_CATALOG = "does not report to the same catalog"
 
 
-def listed(fleet, worker):
+def listing(fleet):
     workers = map(json.loads, fleet.command("status", "--workers", "--json").stdout.splitlines())
-    return next(it for it in workers if it["name"] == worker.name)
+    return {it["name"]: it for it in workers}
+
+
+def listed(fleet, worker):
+    return listing(fleet)[worker.name]
 
 
 @pytest.mark.parametrize("failing", ["files", "folders"])
@@ -198,7 +202,8 @@ def swap_a_drained_worker_for_another(fleet, folder):
     returned.kill()
     back_up_running(fleet.members)
     returned.start()
-    wait_for("it to be wanted again", lambda: not listed(fleet, returned)["draining"])
+    # A worker that has drained and stopped is not listed until it has joined again.
+    wait_for("it to be wanted again", lambda: listing(fleet).get(returned.name, {}).get("draining") is False)
     fleet.command("drain", leaver.name)
     leaver.kill()
 
