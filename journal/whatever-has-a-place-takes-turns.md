@@ -1,7 +1,7 @@
 # Whatever has a place takes turns
 
 **Problem.** An independent check kept runs queued on an idle fleet in five ways ([A1 to A5](bugs/README.md)). And on 400 workers `logistic` went back to the queue at version 40 of 80, for 130 s. Then it ran beside `rings`, both spilled, and neither saved again.
-These are steps C1 to C3 of [the design](work-belongs-to-the-run.md#c-the-queue). [Narrowing and the threads](a-share-that-is-saved-up.md) have their own entry.
+These are steps C1 to C3 of [the design](work-belongs-to-the-run.md#c-the-queue). [Narrowing and the threads](a-share-that-is-saved-up.md) have their own entry. A1 is still open, as the limit on wide runs had to come back.
 
 ## A demand is resolved once
 

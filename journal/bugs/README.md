@@ -913,7 +913,7 @@ Independent checks tried to break the fixes: [copies stores and turns](attempts-
 
 | what happened | state |
 | --- | --- |
-| [A1: three medium runs that only wait for the store keep a fourth in the queue, though it is warm and the fleet is idle](R3-A1-runs-that-wait-for-the-store-keep-a-warm-run-queued-on-an-idle-fleet.md) | fixed |
+| [A1: three medium runs that only wait for the store keep a fourth in the queue, though it is warm and the fleet is idle](R3-A1-runs-that-wait-for-the-store-keep-a-warm-run-queued-on-an-idle-fleet.md) | open |
 | [A2: a run over 10 billion claims counts as brief, and is admitted before an earlier one with 1/35 of its work](R3-A2-a-giant-counts-as-brief-and-jumps-the-queue.md) | fixed |
 | [A3: a query that is being read never gives its memory back when asked, so a run waits for minutes on an idle cluster](R3-A3-a-slowly-read-query-keeps-a-run-queued-for-minutes-on-an-idle-cluster.md) | fixed |
 | [A4: once one endless run has a priority, an ordinary run beside it never gives way, and a queued run waits for good](R3-A4-a-priority-for-one-run-ends-the-turns-of-all-others.md) | fixed |
