@@ -66,6 +66,8 @@ A second `logistic` passed a waiting `calibrate`, as it shared the first one's t
 By 300 s there were 56 medium runs at once, hardly one ended, and the workers were idle for half of the time. That is [the collapse for which the limit was made](widths-under-load.md). The model has no network, and so could not show it.
 The small runs were slower already with only 4 to 11 medium ones open, as the model had foretold of the share. That build has other changes too, so neither rule's own part is known. The giants gained too little to pay for either.
 
+With both taken back and all else kept, a like fleet gave 1.6 and 9.0 for small runs, and 3.1 and 10.4 for medium ones. So these two rules were the cause.
+
 **Our mistake** was to delete a guard that a fleet had shown to be needed, on the word of a model that lacks the very cause.
 
 ## What stands in the way

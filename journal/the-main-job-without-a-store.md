@@ -7,6 +7,7 @@ One host has neither 400 workers' peers nor their network. So these take a fleet
 1. **Before choosing what to change:** a third of the load is the kernel's time. How much of that is fresh pages, and how much sockets? Where do the loops spend theirs? This takes profiles on 50 machines of 8 cores, for a few minutes.
 2. **After the first changes:** do they hold on a real network, and does a day with the new rules of the queue end? That takes half as many machines.
 3. **At the end:** what is each job's share of 3edf4c75's time at full size, in turns on one fleet, and how does the day go?
+4. **After two rules were taken back:** is the day at least as good as that of 3edf4c75? That takes its first minutes, at full size.
 
 The method is that of [where the time goes](where-the-time-goes.md#the-method), and the limits are an independent check's: what making the rows takes, with a free join, and C on like machines for the loops, without any exchange.
 
@@ -81,13 +82,15 @@ The cache writer's own gain was not measured. A cold run sends 4.6 million packe
 On fleet O both builds were held against the times alone and the digests of 3edf4c75. The default thinking offered 84 to 91% of the fleet, and not 70%, which we saw too late. So these days are harder than the target.
 The [old one](../bench/results/fifty-machines/day-o-3edf4c75.jsonl) was stopped after 225 s, and the [new one](../bench/results/fifty-machines/day-o-86766bfe.jsonl) after 420.
 
-| of the runs that began in the first 100 s, against the time alone | 3edf4c75 | 86766bfe | aim |
-| --- | --- | --- | --- |
-| small: the median; the slowest 1% | 2.0; 9.2 | 3.6; 16.8 | 3 |
-| medium | 3.8; 11.9 | 8.5; not ended | 3 |
-| runs over all claims that had ended when the day was stopped | 0 of 5 | 0 of 9 | all |
+| of the runs that began in the first 100 s, against the time alone | 3edf4c75 | 86766bfe | b526951d, on fleet P | aim |
+| --- | --- | --- | --- | --- |
+| small: the median; the slowest 1% | 2.0; 9.2 | 3.6; 16.8 | **1.6; 9.0** | 3 |
+| medium | 3.8; 11.9 | 8.5; not ended | **3.1; 10.4** | 3 |
+| runs over all claims that had ended when the day was stopped | 0 of 5 | 0 of 9 | **0 of 3** | all |
 
-**The new day collapsed,** as [two new rules](a-share-that-is-saved-up.md#on-a-fleet) let 56 wide runs go at once. Both have been taken back.
+**The new day collapsed,** as [two new rules](a-share-that-is-saved-up.md#on-a-fleet) let 56 wide runs go at once. Both have been taken back in b526951d.
+[That build's day](../bench/results/fifty-machines/day-p.jsonl) was stopped after 168 s, on a like fleet, and is held against fleet O's times alone. It is level with 3edf4c75, or a little better. 7 of its 534 runs began a second epoch, and 174 of the old day's 719.
+`rings` had saved 7 of its 20 versions when it gave way to `calibrate`. The old build's had saved 4 after 225 s.
 
 [A day on fleet N](../bench/results/twenty-four-machines-n-day.jsonl) had 3747defe, with the same two rules, 480 runs and 44% offered. Small runs took 3.1 times their time alone in the median, and 44 at the 99th percentile; medium ones 4.1 and 35.
 `rings` ended within 3.6 times. The other four giants had not ended after 346 s: two ran side by side, and two waited for their memory.
@@ -103,4 +106,4 @@ That is one observation, and the stall's own cause is not known. On fleet O, 17 
 2. **Warm `calibrate` is mostly not rows:** 15 ms of work in a version that takes 41, and 5 to 6 ms for [the thread for messages](the-loop-on-a-fleet.md#what-stands-in-the-way), without a hot spot.
 3. **The load** is still a fifth kernel time and a quarter waiting. With its loop of 5 s, a cold run would only just meet its aim with a load at the limit.
 4. **1,000 workers** send 8.7 million packets in a warm run, and 400 send 1.2. That is seven times as many for 2.5 times the workers.
-5. **The day's tail** is not understood. With workers idle for half of the time, a small run's median is twice its time alone. Giants wait for each other's memory, and `rings` learns its keys again in each epoch.
+5. **The day's tail** is not understood. With workers idle for half of the time, the slowest small runs take nine times their time alone. Giants wait for each other's memory, and `rings` learns its keys again in each epoch.
